@@ -22,7 +22,7 @@ export function setApiKey(key) {
 }
 
 // Keeps the digits of a 64-bit integer, which a number would round.
-function reviveInteger(_name, value, context) {
+export function reviveInteger(_name, value, context) {
   const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
   return isRounded && /^-?\d+$/.test(context?.source) ? JSON.rawJSON(context.source) : value;
 }

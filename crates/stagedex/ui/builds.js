@@ -7,9 +7,19 @@ import { renderTimeline } from "./timeline.js";
 
 // Null follows the newest running or staged build or, without one, the newest build.
 let selectedBuildId = null;
+// The running build that was followed last, and the newest build at that time. Its outcome stays in
+// view until a further build is submitted.
+let followed = null;
 
 export function selectBuild(buildId) {
-  selectedBuildId = buildId;
+  [selectedBuildId, followed] = [buildId, null];
+}
+
+function followBuild(builds) {
+  const [running, newest] = [listRunningBuilds(builds).at(-1), builds.at(-1)];
+  if (running) followed = { buildId: running.build_id, newestId: newest.build_id };
+  const isCurrent = followed && followed.newestId === newest?.build_id;
+  return (isCurrent && builds.find(({ build_id }) => build_id === followed.buildId)) || newest;
 }
 
 function listRunningBuilds(builds) {
@@ -54,7 +64,7 @@ export async function refreshBuilds(request, tableName) {
   const path = ["tables", tableName, "builds"];
   const { builds } = await request(...path);
   const selectedBuild = builds.find(({ build_id }) => build_id === selectedBuildId);
-  const build = selectedBuild ?? listRunningBuilds(builds).at(-1) ?? builds.at(-1);
+  const build = selectedBuild ?? followBuild(builds);
   const timeline = build && (await request(...path, build.build_id, "timeline"));
   renderBuild(builds, build, timeline?.attempts.length ? timeline : null);
 }

@@ -1,6 +1,6 @@
 // The query box.
 
-import { sendRequest } from "./api.js";
+import { reviveInteger, sendRequest } from "./api.js";
 import {
   createElement,
   createTable,
@@ -31,7 +31,7 @@ function parseSortColumn(text) {
 
 function parseMoreFields(text) {
   try {
-    const fields = JSON.parse(text.trim() || "{}");
+    const fields = JSON.parse(text.trim() || "{}", reviveInteger);
     if (Object.getPrototypeOf(fields) === Object.prototype) return fields;
   } catch {
     // The error below also covers invalid JSON.
@@ -44,18 +44,21 @@ function createRequest(form, table) {
   const { text, vector, filter, columns, limit } = fields;
   const [names, facets, sortColumns] = [columns, fields.facets, fields.order_by].map(splitList);
   const defaultColumns = table.schema.filter((column) => column.type !== "vector");
+  const moreFields = parseMoreFields(fields.more);
+  const hasText = text || "text" in moreFields || "phrase" in moreFields;
+  const hasVector = vector || "vector" in moreFields || "vector_key" in moreFields;
   return {
     text: text || undefined,
     vector: vector ? parseVector(vector) : undefined,
-    text_index: (text && fields.text_index) || undefined,
-    vector_index: (vector && fields.vector_index) || undefined,
+    text_index: (hasText && fields.text_index) || undefined,
+    vector_index: (hasVector && fields.vector_index) || undefined,
     filter: filter || undefined,
     columns: names.length ? names : defaultColumns.map((column) => column.name),
     limit: Number(limit),
     count: facets.length ? true : undefined,
     facets: facets.length ? facets.map((column) => ({ column })) : undefined,
     order_by: sortColumns.length ? sortColumns.map(parseSortColumn) : undefined,
-    ...parseMoreFields(fields.more),
+    ...moreFields,
   };
 }
 

@@ -143,3 +143,30 @@ def test_page_is_not_stale_while_each_request_takes_a_second(node, browser):
             page.clock.run_for(1000)
             assert page.locator("#error").is_hidden()
             route.continue_()
+
+
+def test_chosen_index_answers_a_phrase_of_more_fields(products, table_page):
+    products.create_index(TextIndex("title", name="plain")).wait()
+    products.create_index(TextIndex("title", name="stems", tokenizer="english")).wait()
+    table_page.get_by_label("Text index").select_option("stems")
+    run_query(table_page, more='{"phrase": "hats"}')
+    expect(table_page.locator("#query-summary")).to_contain_text("10 rows")
+
+
+def test_more_fields_keep_the_digits_of_a_long_key(table, page):
+    keys = [2**53, 2**53 + 1]
+    table.add([{"id": key, "embedding": [float(index), 0.5]} for index, key in enumerate(keys)])
+    test_ui.open_table(page, table.name)
+    run_query(page, more=f'{{"vector_key": {keys[1]}}}')
+    expect(page.locator("#rows td:first-child")).to_have_text([str(keys[0])])
+
+
+def test_card_shows_the_outcome_of_the_build_that_it_followed(products, table_page):
+    job = products.create_index(TextIndex("title", name="first"), publish="manual")
+    other_job = products.create_index(TextIndex("title", name="second"), publish="manual")
+    other_job.cancel()
+    expect(table_page.locator("#builds")).to_contain_text(f"aborted · {other_job.build_id}")
+    expect(table_page.locator("#build-state")).to_have_text("staged")
+    job.publish()
+    expect(table_page.locator("#builds")).to_contain_text(f"committed · {job.build_id}")
+    expect(table_page.locator("#build-state")).to_have_text("committed")
