@@ -21,6 +21,9 @@ use crate::driver::Driver;
 use crate::retry::retry_until_available;
 use crate::term::{OpenBuild, Term};
 
+/// Starts the stored cause of the abort of a build that has stayed staged for too long.
+pub(crate) const EXPIRY_CAUSE: &str = "it was not published within staged_timeout_ms";
+
 /// The shortest time between two changes of a staged build.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Few new rows wait for this fraction of the time that the build has been staged. That gives about 240
@@ -202,10 +205,7 @@ async fn expire_build(term: &Term, build: &OpenBuild, timeout: Duration) -> Infa
     }
     environment.sleep(remaining_time).await;
     let update = StagingUpdate::Expire {
-        cause: format!(
-            "it was not published within staged_timeout_ms = {}",
-            timeout.as_millis()
-        ),
+        cause: format!("{EXPIRY_CAUSE} = {}", timeout.as_millis()),
         summary: term.encode_summary(table, id),
     };
     while let Err(error) = term.client.update_staging(table, id, update.clone()).await {

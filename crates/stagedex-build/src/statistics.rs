@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use stagedex_table::{Manifest, Operation, Rejection, TransactionState};
 
+use crate::staging::EXPIRY_CAUSE;
+
 #[derive(Clone, Debug)]
 pub struct LeaderStatistics {
     pub tables: Vec<TableStatistics>,
@@ -28,13 +30,17 @@ pub struct TableStatistics {
     pub undeleted_orphan_count: u64,
 }
 
-/// Whether the newest of `builds` with `operation` that committed or failed has failed.
+/// Whether the newest of `builds` with `operation` that committed or failed has failed. A build that has
+/// expired while staged counts as failed, and so does an import in conflict, whose rows are missing. A
+/// client's abort does not count, nor does a build of indexes that has lost to another change of them.
 pub(crate) fn has_last_failed(builds: &[TransactionState], operation: Operation) -> Option<bool> {
     builds.iter().rev().find_map(|build| match build {
         TransactionState::Closed(outcome) if outcome.transaction.operation == operation => {
-            match outcome.result {
+            match &outcome.result {
                 Ok(_) => Some(false),
                 Err(Rejection::Failed(_)) => Some(true),
+                Err(Rejection::Conflict(_)) if operation == Operation::Import => Some(true),
+                Err(Rejection::Aborted(cause)) if cause.starts_with(EXPIRY_CAUSE) => Some(true),
                 Err(Rejection::Conflict(_) | Rejection::Aborted(_)) => None,
             }
         }
