@@ -16,7 +16,9 @@ use crate::job::Job;
 use crate::resolution_tasks::{HISTORY_STAGE, RESOLUTION_STAGE};
 use crate::row_match::ROW_MATCH_STAGE;
 use crate::row_segments::plan_row_segments;
-use crate::{CoordinatorOptions, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs};
+use crate::{
+    CoordinatorOptions, FieldPath, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs,
+};
 
 /// A rebuild that commits first makes an import index its rows again. After this many rounds, the
 /// import leaves that to `auto_index`.
@@ -89,7 +91,7 @@ impl Import {
     }
 
     /// See [`ImportPlanner::list_missing_columns`].
-    pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<String>> {
+    pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<FieldPath>> {
         let planner = get_import_planner(view.options)?;
         planner.list_missing_columns(&self.request, &self.base.schema, &list_outputs(view.logged))
     }

@@ -81,7 +81,7 @@ pub use leader_lease::{LeaderRecord, read_leader};
 pub use log::LogRecord;
 pub use measurements::{FinishedBuild, MeasurementEncoder};
 pub use options::CoordinatorOptions;
-pub use planner::{ImportPlanner, RoundOutputs, SegmentPlanner};
+pub use planner::{FieldPath, ImportPlanner, RoundOutputs, SegmentPlanner};
 pub use progress::{AttemptCounters, BuildProgress, StageStatus};
 pub use protocol::{
     AttemptId, AttemptProgress, BuildScope, COLUMN_CHECK_STAGE, Connection, ConnectionToLeader,

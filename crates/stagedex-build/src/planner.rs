@@ -34,6 +34,9 @@ pub trait SegmentPlanner: Send + Sync + 'static {
 /// The accepted outputs of one round of an import, in task order.
 pub type RoundOutputs = Vec<Arc<TaskOutput>>;
 
+/// The name of a column, and then those of nested struct fields, if any.
+pub type FieldPath = Vec<String>;
+
 /// Plans the rounds that write the fragments of an import. `schema` is that of its base version.
 pub trait ImportPlanner: Send + Sync + 'static {
     /// Fails unless the operator allows imports from `request.source`.
@@ -49,13 +52,13 @@ pub trait ImportPlanner: Send + Sync + 'static {
     ) -> Result<Option<TaskGraph>>;
 
     /// Returns the columns of `schema` that no object has, once `rounds` are complete. For an upsert of
-    /// plain objects, it returns those that any lacks.
+    /// plain objects, it returns those that any lacks. It also returns the struct fields that a row omits.
     fn list_missing_columns(
         &self,
         _request: &ImportRequest,
         _schema: &Schema,
         _rounds: &[RoundOutputs],
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<FieldPath>> {
         Ok(Vec::new())
     }
 

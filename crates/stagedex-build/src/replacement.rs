@@ -15,7 +15,7 @@ use crate::query_sample::list_unplanned_columns;
 use crate::resolution::ResolutionPlanner;
 use crate::resolved_rows::Decisions;
 use crate::sharding::ShardMap;
-use crate::{COLUMN_CHECK_STAGE, JobPlan, LoggedBuild};
+use crate::{COLUMN_CHECK_STAGE, FieldPath, JobPlan, LoggedBuild};
 
 /// The decoded bytes that one task of the column check reads, and the least that a fragment counts as.
 const CHECKED_BYTES_PER_TASK: u64 = 256 << 20;
@@ -23,7 +23,10 @@ const MIN_CHECKED_FRAGMENT_BYTES: u64 = 4 << 20;
 const COLUMN_CHECK_MEMORY_BYTES: u64 = 80 << 20;
 
 /// Returns the columns that the source of `import` lacks, including those added after its base version.
-pub(crate) fn list_missing_columns(import: &Import, view: &BuildView<'_>) -> Result<Vec<String>> {
+pub(crate) fn list_missing_columns(
+    import: &Import,
+    view: &BuildView<'_>,
+) -> Result<Vec<FieldPath>> {
     let (mut names, base) = (import.list_missing_columns(view)?, &import.base.schema);
     let optional = view
         .latest
@@ -32,7 +35,7 @@ pub(crate) fn list_missing_columns(import: &Import, view: &BuildView<'_>) -> Res
         .iter()
         .filter(|column| column.is_optional);
     let added = optional.filter(|column| base.find_column(&column.name).is_err());
-    names.extend(added.map(|column| column.name.clone()));
+    names.extend(added.map(|column| vec![column.name.clone()]));
     Ok(names)
 }
 
@@ -55,7 +58,7 @@ impl ReplacingImport {
     fn plan_column_check(&self, view: &BuildView<'_>) -> Result<Option<JobPlan>> {
         let (names, base) = (self.import.list_missing_columns(view)?, &self.import.base);
         let schema = &base.schema;
-        let positions = names.iter().map(|name| Ok(schema.find_column(name)?.0));
+        let positions = names.iter().map(|path| Ok(schema.find_column(&path[0])?.0));
         let positions: Vec<usize> = positions.collect::<Result<_>>()?;
         let count_bytes = |fragment: &Arc<Fragment>| -> u64 {
             positions

@@ -34,7 +34,7 @@ use crate::resolved_rows::{
     decode_history_end, decode_outputs,
 };
 pub(crate) use crate::resolved_rows::{KeptRows, find_resolved_version};
-use crate::{JobPlan, RowSet};
+use crate::{FieldPath, JobPlan, RowSet};
 
 const MAX_HISTORY_TASK_COUNT: u64 = 256;
 const MIN_TASK_VERSION_COUNT: u64 = 2;
@@ -159,7 +159,7 @@ impl<'a> ResolutionPlanner<'a> {
     pub fn plan_round(
         &self,
         resolved: &Manifest,
-        missing_columns: Vec<String>,
+        missing_columns: Vec<FieldPath>,
     ) -> Result<Vec<JobPlan>> {
         let logged = self.view.logged;
         let previous = logged.list_stage_jobs(RESOLUTION_STAGE).last();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{FileRef, Fragment, FragmentId, Key, Schema};
 use stagedex_table::{RowMove, VersionRecord};
 
-use crate::RowSet;
+use crate::{FieldPath, RowSet};
 
 /// A task reads the writes of consecutive versions, and fails with `Conflict` if one cannot be resolved.
 pub const HISTORY_STAGE: &str = "history";
@@ -94,7 +94,7 @@ pub struct ResolutionParameters {
     /// The [`Deletes`] whose keys `deletions` lacks.
     pub delete_files: Vec<FileRef>,
     /// The task fails if it drops a stored row that has a value in one of these.
-    pub missing_columns: Vec<String>,
+    pub missing_columns: Vec<FieldPath>,
 }
 
 /// The `parameters` of a task of [`RESOLUTION_STAGE`], which resolves the keys of all of these.

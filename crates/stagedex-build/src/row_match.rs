@@ -11,6 +11,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{DeletionFile, Error, Fragment, FragmentId, Result, RowAddress};
 
+use crate::FieldPath;
+
 pub const ROW_MATCH_STAGE: &str = "match";
 
 /// The `parameters` of a graph of [`ROW_MATCH_STAGE`].
@@ -24,7 +26,7 @@ pub struct MatchParameters {
     pub finds_repeats: bool,
     pub if_greater: Option<String>,
     /// The task fails if a replaced row has a value in one of these.
-    pub missing_columns: Vec<String>,
+    pub missing_columns: Vec<FieldPath>,
     /// The number of the version whose rows the round matches.
     pub version: u64,
     /// Set after the first round under `if_greater`. The task then compares each key that it finds

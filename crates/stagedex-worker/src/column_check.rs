@@ -2,20 +2,21 @@
 
 use arrow_array::ArrayRef;
 use arrow_buffer::NullBuffer;
-use stagedex_build::Lease;
+use stagedex_build::{FieldPath, Lease};
 use stagedex_core::{Error, FragmentSlice, Key, Result, Schema, TaskOutput, codec};
 use stagedex_index::RowSource;
+use stagedex_rows::find_field_values;
 
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::key_rows::{format_key, read_keys};
 
 pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
     let (schema, slices) = (&lease.assignment.schema, &lease.assignment.slices);
-    let names: Vec<String> = codec::decode(&lease.assignment.graph_parameters)?;
+    let paths: Vec<FieldPath> = codec::decode(&lease.assignment.graph_parameters)?;
     let fragment_files = FragmentFiles(files);
     let reader = fragment_files.create_reader(schema.clone());
     files.resume_computing()?;
-    check_dropped_rows(&reader, schema, slices.clone(), &names)?;
+    check_dropped_rows(&reader, schema, slices.clone(), &paths)?;
     Ok(TaskOutput {
         rows: slices
             .iter()
@@ -30,11 +31,11 @@ pub(crate) fn check_dropped_rows(
     reader: &dyn RowSource,
     schema: &Schema,
     mut slices: Vec<FragmentSlice>,
-    missing_columns: &[String],
+    missing_columns: &[FieldPath],
 ) -> Result<()> {
     let indexes = missing_columns
         .iter()
-        .map(|it| Ok(schema.find_column(it)?.0));
+        .map(|it| Ok(schema.find_column(&it[0])?.0));
     let indexes: Vec<usize> = indexes.collect::<Result<_>>()?;
     slices.retain(|slice| {
         indexes
@@ -42,7 +43,7 @@ pub(crate) fn check_dropped_rows(
             .any(|&it| slice.fragment.column_bytes[it] > 0)
     });
     let mut columns = vec![schema.key.as_str()];
-    columns.extend(missing_columns.iter().map(String::as_str));
+    columns.extend(missing_columns.iter().map(|path| path[0].as_str()));
     reader.scan_rows(&slices, &columns, &mut |batch| {
         let (keys, values) = (
             read_keys(&batch)?,
@@ -53,25 +54,30 @@ pub(crate) fn check_dropped_rows(
 }
 
 /// Which stored rows of one batch have a value that the source lacks.
-pub(crate) struct MissingValues<'a>(Vec<(&'a String, Option<NullBuffer>)>);
+pub(crate) struct MissingValues<'a>(Vec<(&'a FieldPath, Option<NullBuffer>)>);
 
 impl<'a> MissingValues<'a> {
-    /// `columns` has an array for each of `names`.
-    pub fn new(names: &'a [String], columns: &[ArrayRef]) -> Self {
-        Self(
-            names
-                .iter()
-                .zip(columns.iter().map(|it| it.logical_nulls()))
-                .collect(),
-        )
+    /// `columns` has the column of each of `paths`.
+    pub fn new(paths: &'a [FieldPath], columns: &[ArrayRef]) -> Self {
+        let find_nulls = |(path, column): (&'a FieldPath, &ArrayRef)| {
+            // The value below a null struct is undefined.
+            let mut nulls = None;
+            for length in 1..=path.len() {
+                let own_nulls = find_field_values(column, &path[1..length])?.logical_nulls();
+                nulls = NullBuffer::union(nulls.as_ref(), own_nulls.as_ref());
+            }
+            Some((path, nulls))
+        };
+        Self(paths.iter().zip(columns).filter_map(find_nulls).collect())
     }
 
     pub fn check_row(&self, row: usize, get_key: impl Fn() -> Key) -> Result<()> {
         let mut columns = self.0.iter();
         match columns.find(|(_, nulls)| nulls.as_ref().is_none_or(|it| it.is_valid(row))) {
-            Some((name, _)) => Err(Error::invalid_input(format!(
-                "the source lacks column {name:?}, which has stored values, for example for key {}; \
-                 add the column to every object, with nulls to clear them",
+            Some((path, _)) => Err(Error::invalid_input(format!(
+                "the source lacks column {:?}, which has stored values, for example for key {}; add \
+                 the column to every object, with nulls to clear them",
+                path.join("."),
                 format_key(&get_key())
             ))),
             None => Ok(()),

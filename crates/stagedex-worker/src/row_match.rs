@@ -189,7 +189,7 @@ impl Join<'_> {
             missing_columns
         };
         let mut columns = self.columns.clone();
-        columns.extend(missing_columns.iter().map(String::as_str));
+        columns.extend(missing_columns.iter().map(|path| path[0].as_str()));
         self.scanned_rows = RowChecksum::default();
         self.reader.scan_rows(self.slices, &columns, &mut |batch| {
             let (keys, compare) = (

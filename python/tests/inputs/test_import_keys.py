@@ -1,6 +1,10 @@
 """What imports do to repeated keys, to grouped writes and to values that their source lacks."""
 
+import json
+
+import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import IMPORT_PREFIX, require_condition, run_concurrently
 from stagedex import BuildError
@@ -140,3 +144,54 @@ def test_group_without_net_change_is_a_write(testbed, coordinator):
     write_source_object(testbed, pa.table({"id": [key]}))
     job = table.import_parquet(IMPORT_PREFIX, mode="replace", since_version=since_version)
     assert coordinator.wait_for_build(job)["state"] == "conflict"
+
+
+def test_upsert_takes_no_column_from_the_directories_of_its_source(cluster, table):
+    table.add([{"id": 1, "status": "live"}])
+    prefix = f"stagedex/incoming/{table.name}/status=pending/prices/"
+    pq.write_table(pa.table({"id": [1]}), f"{prefix}0.parquet", filesystem=cluster.open_store())
+    with pytest.raises(BuildError, match="an upsert takes none from its path"):
+        table.import_parquet(f"s3://{prefix}", mode="upsert").wait()
+
+
+def test_upsert_does_not_replace_a_stored_index_by_row_numbers(table, write_source):
+    frame = pd.DataFrame({"id": [1, 2, 3]}, index=[501, 777, 903])
+    table.import_parquet(write_source(pa.Table.from_pandas(frame))).wait()
+    changes = pa.Table.from_pandas(pd.DataFrame({"id": [3, 9, 1, 2]}).iloc[[0, 2, 3]])
+    with pytest.raises(BuildError, match="index"):
+        table.import_parquet(write_source(changes), mode="upsert").wait()
+
+
+@pytest.mark.parametrize("mode", ["upsert", "replace"])
+@pytest.mark.parametrize("height", [None, 2])
+def test_import_erases_no_struct_field_that_it_omits(table, write_source, mode, height):
+    size_type = pa.struct([("width", pa.int64()), ("height", pa.int64())])
+    sizes = pa.array([{"width": 1, "height": height}, None], size_type)
+    version = table.add(pa.table({"id": [1, 2], "size": sizes}))["version"]
+    field = pa.field("size", pa.struct([("width", pa.int64())]), metadata={"stagedex:objects": ""})
+    rows = pa.table([[1, 2], [{"width": 5}] * 2], pa.schema([("id", pa.int64()), field]))
+    since_version = version if mode == "replace" else None
+    job = table.import_parquet(write_source(rows), mode=mode, since_version=since_version)
+    if height is None:
+        assert job.wait()["row_count"] == 2
+    else:
+        with pytest.raises(BuildError, match=r'lacks column "size\.height".* key 1'):
+            job.wait()
+
+
+def test_upsert_may_omit_a_column_where_a_request_may(table, write_source):
+    table.add([{"id": 1, "title": "hat"}, {"id": 2, "title": None}])
+    job = table.import_parquet(write_source(pa.table({"id": [2, 3]})), mode="upsert")
+    assert job.wait()["row_count"] == 2
+    with pytest.raises(BuildError, match=r'lacks column "title".* key 1'):
+        table.import_parquet(write_source(pa.table({"id": [1]})), mode="upsert").wait()
+
+
+def test_command_reports_the_discarded_rows(cluster, table, write_source):
+    since_version = table.add(create_rows((1, "a", 9)))["version"]
+    source = write_source(create_rows((1, "x", 1), (2, "y", 1)))
+    flags = ["--mode=replace", "--if-greater=revision", f"--since-version={since_version}"]
+    output = cluster.run_command("import", table.name, source, *flags)
+    assert "discarded 1 row of the source" in output
+    output = cluster.run_command("import", table.name, source, *flags[:2], "--json")
+    assert json.loads(output)["discarded_row_count"] == 1

@@ -162,10 +162,7 @@ impl Normalizer {
         let batch = RecordBatch::try_new(self.arrow_schema.clone(), columns);
         let batch = batch.map_err(Error::internal)?;
         self.next_row += batch.num_rows() as u64;
-        let omissions = match self.missing_columns {
-            MissingColumns::Allow => self.find_omissions(&raw.omissions, start, &batch),
-            MissingColumns::Refuse => self.find_omissions(&Omissions::new(), start, &batch),
-        };
+        let omissions = self.find_omissions(&raw.omissions, start, &batch);
         self.current = Some((raw, start + batch.num_rows()));
         Ok(Some(PartialRows {
             rows: batch,

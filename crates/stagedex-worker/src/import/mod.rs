@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, Schema};
 use stagedex_lakehouse::TableLayout;
-use stagedex_rows::InputPart;
+use stagedex_rows::{FieldPath, InputPart};
 use stagedex_storage::{SourceObject, SourceUrl};
 use stagedex_table::NewFragment;
 
@@ -50,6 +50,8 @@ struct RoundParameters {
     layout: Option<TableLayout>,
     /// The schema of the new fragments. Before the `import` round it may have no columns.
     schema: Schema,
+    /// Whether the objects are read by the rules of an upsert, and not by those of an append.
+    is_upsert: bool,
 }
 
 /// The `parameters` of a task. Each variant names the `metadata` of its output.
@@ -86,4 +88,6 @@ struct WrittenRows {
     supplied_columns: BTreeSet<String>,
     /// The columns that some rows lack.
     omitted_columns: BTreeSet<String>,
+    /// The struct fields that some rows omit.
+    omitted_fields: BTreeSet<FieldPath>,
 }

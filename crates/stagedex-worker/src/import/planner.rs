@@ -1,9 +1,11 @@
 //! Authorizes an import's source, and plans each round from the outputs of the earlier ones.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use stagedex_build::{ImportMode, ImportPlanner, ImportRequest, RoundOutputs};
 use stagedex_core::{Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec};
-use stagedex_rows::{InputPart, PartitionTypes};
+use stagedex_rows::{FieldPath, InputPart, PartitionTypes};
 use stagedex_storage::SourceUrl;
 use stagedex_table::NewRows;
 
@@ -66,6 +68,7 @@ impl ImportPlanner for ParquetImportPlanner {
             policy: self.policy.clone(),
             layout: source.layout.clone(),
             schema: choose_schema(schema, &source, &inspections)?,
+            is_upsert: request.mode == ImportMode::Upsert,
         };
         let tasks = match rounds.len() {
             LIST_ROUND => vec![ImportTask::List(SourceOptions::from_request(request)?)],
@@ -111,7 +114,7 @@ impl ImportPlanner for ParquetImportPlanner {
         request: &ImportRequest,
         schema: &Schema,
         rounds: &[RoundOutputs],
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<FieldPath>> {
         let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
         // In a snapshot, a file that lacks a column stands for nulls.
         let checks_each_object =
@@ -122,7 +125,15 @@ impl ImportPlanner for ParquetImportPlanner {
                     && written.iter().any(|it| it.omitted_columns.contains(name)))
         };
         let names = schema.columns.iter().map(|column| column.name.clone());
-        Ok(names.filter(is_missing).collect())
+        let mut paths = BTreeSet::from_iter(names.filter(is_missing).map(|name| vec![name]));
+        let fields = written.iter().flat_map(|it| &it.omitted_fields);
+        // A table without a schema has no stored value.
+        paths.extend(
+            fields
+                .filter(|path| schema.find_column(&path[0]).is_ok())
+                .cloned(),
+        );
+        Ok(paths.into_iter().collect())
     }
 
     fn has_row_order(&self, rounds: &[RoundOutputs]) -> Result<bool> {

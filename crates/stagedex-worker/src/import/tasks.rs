@@ -40,6 +40,7 @@ pub(crate) fn run_import_task(
         policy,
         layout,
         schema,
+        is_upsert,
     } = codec::decode(&lease.assignment.graph_parameters)?;
     let reader = SourceReader::new(sources, policy, files.clone());
     let attempt = ImportAttempt {
@@ -49,6 +50,7 @@ pub(crate) fn run_import_task(
         files,
         layout,
         schema,
+        is_upsert,
     };
     attempt.files.resume_computing()?;
     let listing = SourceListing::new(&attempt.bucket, &attempt.files);
@@ -78,6 +80,7 @@ struct ImportAttempt<'a> {
     bucket: SourceBucket,
     layout: Option<TableLayout>,
     schema: Schema,
+    is_upsert: bool,
 }
 
 impl ImportAttempt<'_> {
@@ -164,11 +167,16 @@ impl ImportAttempt<'_> {
         let columns = StoredColumns::new(&self.schema, true);
         let mut writer = FragmentWriter::new(self.lease, &self.files, columns, fragment_bytes);
         let (mut supplied_columns, mut omitted_columns) = (BTreeSet::new(), BTreeSet::new());
+        let mut omitted_fields = BTreeSet::new();
         for (object, part) in parts {
             self.decode_file(object, Some(part), buffer_bytes, |input| {
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
                 let absent_names = input.list_absent_columns()?;
-                for batch in input.read_part_with_omissions(part, &self.schema)? {
+                let batches: Box<dyn Iterator<Item = _>> = match self.is_upsert {
+                    true => Box::new(input.read_partial_rows(part, &self.schema)?),
+                    false => Box::new(input.read_part_with_omissions(part, &self.schema)?),
+                };
+                for batch in batches {
                     let PartialRows { rows, omissions } = batch?;
                     let names = self.schema.columns.iter().map(|column| &column.name);
                     let is_supplied = |name: &&String| {
@@ -176,6 +184,7 @@ impl ImportAttempt<'_> {
                     };
                     supplied_columns.extend(names.clone().filter(is_supplied));
                     omitted_columns.extend(names.filter(|name| !is_supplied(name)));
+                    omitted_fields.extend(omissions.into_keys().filter(|path| path.len() > 1));
                     writer.write_batch(&rows)?;
                 }
                 Ok(())
@@ -185,6 +194,7 @@ impl ImportAttempt<'_> {
             fragments: writer.finish()?,
             supplied_columns: supplied_columns.into_iter().cloned().collect(),
             omitted_columns: omitted_columns.into_iter().cloned().collect(),
+            omitted_fields,
         })
     }
 

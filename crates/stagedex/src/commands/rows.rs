@@ -38,7 +38,7 @@ pub(crate) struct AppendArgs {
     /// For an import: append, upsert, or replace, which also rebuilds every index
     #[arg(long, default_value = "append", value_parser = parse_variant::<ImportMode>)]
     mode: ImportMode,
-    /// For replace: the version that the source reflects; a later write is a conflict, unless --if-greater resolves it [default: the latest]
+    /// For replace: the version that the source reflects; a later write is a conflict, unless --if-greater resolves it. Read it from `table show` before the export. Required if rows were written since the last replace
     #[arg(long, value_name = "VERSION")]
     since_version: Option<u64>,
     /// For upsert: skip a row unless its value in this column is greater than the stored one. For replace: keep greater stored rows and later writes
@@ -176,19 +176,34 @@ async fn run_import(args: &AppendArgs, client: &Client, source: &str) -> Result<
             build.error.unwrap_or_default()
         );
     };
-    print_result(
-        &args.client,
-        if args.mode.is_append() {
-            "Appended"
-        } else {
-            "Imported"
-        },
-        &WriteResult {
+    let result = ImportResult {
+        written: WriteResult {
             version,
             row_count,
             sequence: 0,
         },
-    )
+        discarded_row_count: build.discarded_row_count.unwrap_or(0),
+    };
+    args.client.print_response(&result, |result| {
+        let verb = if args.mode.is_append() {
+            "Appended"
+        } else {
+            "Imported"
+        };
+        let mut text = format!("{verb} {}", format_row_count(row_count));
+        if result.discarded_row_count > 0 {
+            let rows = format_row_count(result.discarded_row_count);
+            text += &format!(", and discarded {rows} of the source");
+        }
+        format!("{text}; the table is at version {version}")
+    })
+}
+
+#[derive(serde::Serialize)]
+struct ImportResult {
+    #[serde(flatten)]
+    written: WriteResult,
+    discarded_row_count: u64,
 }
 
 impl FileArgs {
