@@ -2,6 +2,7 @@
 
 import pytest
 from harness import poll_until
+
 from writes.test_staged_changes import create_rows, upload_source, wait_for_end
 
 

@@ -1,0 +1,68 @@
+"""Open bugs of staged builds beside other changes of their table."""
+
+import contextlib
+
+import pyarrow as pa
+from harness import IMPORT_PREFIX, encode_parquet, require_condition, wait_for
+from stagedex import ScalarIndex, StagedexError, TextIndex
+
+from . import mark_known_issue
+
+
+def create_table(node):
+    """The deleted rows make a rebuild compact."""
+    rows = [{"id": key, "stock": key % 5, "title": "hat", "note": None} for key in range(500)]
+    table = node.create_table(rows, ScalarIndex("stock"))
+    table.delete("id < 100")
+    return table
+
+
+def wait_until_staged(job):
+    require_condition(job.wait()["state"] == "staged", "a staged build")
+    return job
+
+
+def publish_build(job):
+    with contextlib.suppress(StagedexError):
+        job.publish()
+    return job.status()["state"]
+
+
+@mark_known_issue("P108: a dropped index that a staged rebuild had adopted counts as its own")
+def test_staged_rebuild_survives_the_drop_of_a_later_index(node):
+    table = create_table(node)
+    job = wait_until_staged(table.rebuild_indexes(publish="manual"))
+    table.create_index(TextIndex("title", name="titles")).wait()
+    query = table.search("hat").staged_build(job.build_id)
+    wait_for("the adoption", lambda: query.execute().indexes.get("titles") == job.build_id, 120)
+    table.drop_index("titles")
+    assert publish_build(job) == "committed"
+
+
+@mark_known_issue("P109: a purge compacts the fragments of a staged build", strict=True)
+def test_staged_build_survives_a_purge_of_another_index(node):
+    table = create_table(node)
+    job = wait_until_staged(table.create_index(TextIndex("title"), publish="manual"))
+    table.rebuild_indexes(purge=True).wait()
+    assert publish_build(job) == "committed"
+
+
+@mark_known_issue("P110: only a committed text index keeps its column text", strict=True)
+def test_staged_text_index_keeps_a_column_of_nulls_text(node):
+    table = create_table(node)
+    job = wait_until_staged(table.create_index(TextIndex("note"), publish="manual"))
+    table.add([{"id": 500, "stock": 0, "title": "hat", "note": "2024-01-01T10:00:00Z"}])
+    assert publish_build(job) == "committed"
+
+
+@mark_known_issue("H124: the head keeps each compaction while an appending import is staged")
+def test_head_does_not_grow_while_an_import_is_staged(testbed, node):
+    table = node.create_table([{"id": 0}], ScalarIndex("id"))
+    testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [-1]})))
+    wait_until_staged(table.import_parquet(IMPORT_PREFIX, publish="manual"))
+    head_sizes = []
+    for key in range(1, 1501):
+        table.add([{"id": key}])
+        head_sizes.append(len(testbed.read_object("data/heads/products")))
+    # The head also holds recent versions, until they move to the archive.
+    assert min(head_sizes[-300:]) < min(head_sizes[200:500]) + 1000
