@@ -20,7 +20,7 @@ A task's first loss is retried at once. Each later one is judged after 250 ms, w
 
 After three such losses the task is **isolated**: it gets a worker to itself, and its build starts nothing else. The other bad tasks then stop ending workers, while a preemption goes on, and now hits idle workers, which clears the whole build. Two isolated attempts that end their workers in an otherwise quiet fleet fail the build. An attempt that outlives twice the longest lost one clears its task.
 
-The counts are the leader's memory, so a successor starts again.
+The counts are the leader's memory, so a successor starts again. An isolated task of `auto_index` waits for a worker instead of running in the leader. If fewer than four workers existed and none returns, the leader still runs it.
 
 ## Measured
 

@@ -8,12 +8,12 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use arrow_row::{RowConverter, Rows, SortField};
 use arrow_schema::DataType;
-use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use delta_kernel::scan::state::DvInfo;
 use roaring::RoaringTreemap;
 use stagedex_core::{Error, Result};
 use stagedex_rows::{Input, InputPart, MappedField, MappedType, TableView};
 
-use crate::delta::encode_root;
+use crate::delta::{encode_root, get_vector};
 use crate::delta_engine::DeltaEngine;
 use crate::memory::HeldMemory;
 use crate::snapshot::{Deletes, TableFile, TableLayout};
@@ -113,8 +113,9 @@ fn hold_positions(positions: &RoaringTreemap, memory: &mut HeldMemory) -> Result
 fn read_vector(
     store: &Arc<dyn TableStore>,
     layout: &TableLayout,
-    vector: &DeletionVectorDescriptor,
+    info: &DvInfo,
 ) -> Result<RoaringTreemap> {
+    let vector = get_vector(info)?.ok_or_else(|| Error::internal("it has no descriptor"))?;
     let size_bytes = (vector.size_in_bytes as u64).max(vector.path_or_inline_dv.len() as u64);
     let _memory = HeldMemory::reserve(store, VECTOR_EXPANSION * size_bytes)?;
     let (engine, root) = (

@@ -77,7 +77,9 @@ fn list_files(
             url: decode_url(&root_url.join(&file.path).map_err(Error::invalid_input)?)?,
             size_bytes: file.size as u64,
             partition_values: values.collect::<Result<_>>()?,
-            deletes: Vec::from_iter(get_vector(&file.dv_info)?.map(Deletes::Vector)),
+            deletes: Vec::from_iter(
+                get_vector(&file.dv_info)?.map(|it| Deletes::Vector(it.into())),
+            ),
         })
     };
     let scan = snapshot
@@ -104,7 +106,7 @@ fn list_files(
 }
 
 /// Only the serialized form of `info` shows the descriptor. Its own methods expand the bitmap.
-fn get_vector(info: &DvInfo) -> Result<Option<DeletionVectorDescriptor>> {
+pub(crate) fn get_vector(info: &DvInfo) -> Result<Option<DeletionVectorDescriptor>> {
     let vector = serde_json::to_value(info)
         .and_then(|mut info| serde_json::from_value(info["deletion_vector"].take()));
     vector.map_err(Error::invalid_input)

@@ -225,7 +225,9 @@ impl EntryTranslator<'_> {
                 narrow(size.map(|it| it.saturating_sub(VECTOR_FRAME_BYTES)))?,
                 file.row_count,
             );
-            return Ok(Deletes::Vector(vector.map_err(Error::invalid_input)?));
+            return Ok(Deletes::Vector(
+                vector.map_err(Error::invalid_input)?.into(),
+            ));
         }
         let Content::EqualityDeletes(ids) = &file.content else {
             return Ok(Deletes::Positions {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use delta_kernel::scan::state::DvInfo;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result, codec};
 use stagedex_rows::{Constant, MappedField};
@@ -33,6 +33,7 @@ pub struct TableLayout {
     pub(crate) root: SourceUrl,
 }
 
+/// A build's log has its positional encoding, and a later release may resume that build.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TableFile {
     pub url: SourceUrl,
@@ -45,7 +46,7 @@ pub struct TableFile {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Deletes {
     /// Iceberg encodes its deletion vectors as Delta Lake does.
-    Vector(DeletionVectorDescriptor),
+    Vector(DvInfo),
     /// A Parquet file of paths and positions.
     Positions {
         url: SourceUrl,

@@ -132,7 +132,9 @@ impl Scheduler {
         let task_bytes = job.plan.graph.tasks[key.task.task as usize].memory_bytes;
         // Neither a merge nor the publication of a staged build may need a fleet.
         let is_file_check = || job.plan.get_first_stage() == FILE_CHECK_STAGE;
-        if !self.has_workers() && (build.is_auto_index || is_file_check()) {
+        // But an isolated task may end the leader too.
+        if !self.has_workers() && (build.is_auto_index || is_file_check()) && !self.is_isolated(key)
+        {
             return Some(self.fleet.find_fallback_vacancy(task_bytes));
         }
         let memory_bytes = self.fleet.limit_memory(

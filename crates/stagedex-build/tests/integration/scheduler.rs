@@ -88,6 +88,20 @@ fn create_build(transaction: &str, index_name: &str) -> NewBuild {
     }
 }
 
+fn describe_worker(id: String, memory_bytes: u64) -> WorkerDescription {
+    WorkerDescription {
+        is_fallback: false,
+        id,
+        host: String::new(),
+        pid: 0,
+        release: String::new(),
+        capacity: WorkerCapacity {
+            thread_count: 1,
+            memory_bytes,
+        },
+    }
+}
+
 struct Harness {
     scheduler: Scheduler,
     key: BuildKey,
@@ -127,17 +141,7 @@ impl Harness {
     }
 
     fn connect_process(&mut self, id: String, memory_bytes: u64) {
-        let description = WorkerDescription {
-            is_fallback: false,
-            id,
-            host: String::new(),
-            pid: 0,
-            release: String::new(),
-            capacity: WorkerCapacity {
-                thread_count: 1,
-                memory_bytes,
-            },
-        };
+        let description = describe_worker(id, memory_bytes);
         self.scheduler.connect_worker(self.now, description);
         self.collect_leases();
     }
@@ -566,6 +570,31 @@ fn task_fails_its_build_after_it_has_ended_six_workers() {
     }
     assert!(harness.scheduler.get_failure(harness.key).is_some());
     assert_eq!(disconnect_count, 6);
+}
+
+#[test]
+fn isolated_task_of_auto_index_does_not_run_in_the_leader() {
+    let mut harness = Harness::new(&[1; 4], Vec::new());
+    let build = NewBuild {
+        is_auto_index: true,
+        ..create_build("1-2", "other")
+    };
+    harness.key = harness.scheduler.add_build(harness.now, build);
+    let plan = create_plan(vec![create_task(0, 0..0, 1)]);
+    harness.scheduler.propose_entry(harness.key, plan);
+    harness.flush_log();
+    let fallback = WorkerDescription {
+        is_fallback: true,
+        ..describe_worker("leader".into(), 1)
+    };
+    let fallback_id = harness.scheduler.connect_worker(harness.now, fallback);
+    for _ in 0..40 {
+        assert!(harness.leases.iter().all(|lease| lease.0 != fallback_id));
+        disconnect_busy_workers(&mut harness);
+        harness.advance_time(1);
+    }
+    harness.connect_worker(1);
+    assert_eq!(harness.list_placements(), [(fallback_id + 1, 0)]);
 }
 
 #[test]
