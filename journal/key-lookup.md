@@ -48,6 +48,18 @@ It covers all overlapping fragments, so that a day's writes merge only with each
 
 With a cache of 8 GiB, a get and a range take the same time: 3.8 ms at 500,000 rows, and 9.0 and 9.4 ms at 50M, with at most one read in the median. There, single writes were counted with up to 25 reads, and the first round at 50M with up to 72 reads and 186 MB in 0.11 s. The small cache showed no such first round, so that is probably the node's own loading.
 
+## Merges at 2 billion rows
+
+[H111](bugs/h111-key-lookups-inside-commits.md) changed which sources merge, and who merges them.
+
+| Option | Verdict |
+| --- | --- |
+| A higher limit on the scan that a merge leaves (not built) | Any limit is below the size of some ordered file. |
+| **Exempt the costliest set of sources with disjoint ranges** | A key has one of them at any size. Choosing the set by its count instead would let a file of two adjacent keys displace a large one. |
+| The leader merges in a transaction of its own (not built) | It takes 512 MiB of the leader, and an update that only attaches files is stale after every write. |
+| **`auto_index` merges what exceeds a constant** | It needs no new commit rule, and its tasks already run on the workers or, without any, in the leader. |
+| No merge in any write (not built) | A search would scan every commit since the last run of `auto_index`, however far that falls behind. |
+
 ## Limits
 
-The bound is amortized: the write that exceeds it reads the keys of the sources that it merges. Imports and separate appends leave that to the next write by key, or to the next rebuild. Hashes cannot answer a range, so a node that does not hold the keys scans them. A lookup has at most 2^26 rows, because it is sorted in memory, so 2 billion random keys would take at least 60 reads.
+Without `auto_index` or an index, the bound is amortized: the write that exceeds it reads the keys of the sources that it merges. Hashes cannot answer a range, so a node that does not hold the keys scans them. A lookup has at most 2^26 rows, because it is sorted in memory, so 2 billion random keys take at least 60 reads, in two concurrent rounds. Fewer need lookups that are partitioned by hash, and so a shuffle and a new format.

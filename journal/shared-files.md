@@ -11,6 +11,6 @@ Only the chosen option was built.
 | Workers pass the model to each other | A new transport with its own failures, for a few MB |
 | A second copy in up to 64 stripes (chosen) | One more upload of the model. Stripe paths follow from the file's path and size, so no lease, log or format changes. |
 
-The file's own checksums verify the joined stripes. A missing or corrupt stripe only makes the reader fall back to the file, so stripes need no entry in the build log, and cleanup removes them with the other intermediate files. A stripe has at least 32 KiB on several endpoints, and 4 MiB on one, where requests cost money and only large models matter.
+The file's own checksums verify the joined stripes. A missing or corrupt stripe only makes the reader fall back to the file, so stripes need no entry in the build log, and cleanup [retains them with their file](bugs/h114-model-read-from-one-object.md). A stripe has at least 32 KiB on several endpoints, and 4 MiB on one, where requests cost money and only large models matter.
 
 **The cache was too small for the production model.** A worker kept shared files in 1/32 of its memory limit. At 3 GiB that is 96 MiB, so every task would have read a model of 201 MB again. It is now 1/12.

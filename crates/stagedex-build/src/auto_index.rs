@@ -1,4 +1,5 @@
 //! `auto_index`: merges the small segments and tiny fragments of appends, and covers fragments that have none.
+//! It also writes the key lookups that are too large for a write.
 
 use std::sync::Arc;
 
@@ -11,9 +12,13 @@ use stagedex_table::{
 use crate::build_kind::{BuildKind, BuildView};
 use crate::compaction::{plan_after_compaction, plan_rewrites};
 use crate::compaction_policy::select_tiny_groups;
+use crate::job::Job;
 use crate::merge_policy::{iterate_live_fragments, select_fragments};
 use crate::planning::RoundPlanner;
+use crate::protocol::COMPACTION_STAGE;
+use crate::scheduler::Scheduler;
 use crate::sharding::ShardMap;
+use crate::term::Term;
 use crate::{JobPlan, LoggedBuild};
 
 pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
@@ -30,6 +35,20 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
         && (iterate_due_indexes(manifest).next().is_some() || is_compaction_due())
 }
 
+pub(crate) fn is_key_lookup_merge_due(term: &Term, state: &TableState) -> bool {
+    let needs_merge = |manifest: &Arc<Manifest>| {
+        let planner = RoundPlanner {
+            options: &term.options,
+            schema: &manifest.schema,
+            fleet: term.dispatcher.inspect(Scheduler::summarize_fleet),
+            task_row_count: None,
+        };
+        planner.plan_key_lookup_merges(manifest).is_some()
+    };
+    !state.head.has_open_transaction(Operation::AutoIndex)
+        && state.manifest.as_ref().is_some_and(needs_merge)
+}
+
 fn iterate_due_indexes(manifest: &Manifest) -> impl Iterator<Item = &Index> {
     // An uncovered fragment makes its index due in any shard.
     let mut shard_map = ShardMap::new(1);
@@ -40,6 +59,8 @@ fn iterate_due_indexes(manifest: &Manifest) -> impl Iterator<Item = &Index> {
 
 pub(crate) struct AutoIndex {
     pub base: Arc<Manifest>,
+    /// See [`Term::key_lookup_retry_times`].
+    pub merges_key_lookups: bool,
 }
 
 impl AutoIndex {
@@ -84,7 +105,8 @@ impl BuildKind for AutoIndex {
     }
 
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
-        if view.logged.list_index_jobs().next().is_some() {
+        let is_planned = |job: &Job| job.plan.get_first_stage() != COMPACTION_STAGE;
+        if view.logged.list_jobs().any(is_planned) {
             return Ok(Vec::new());
         }
         let planner = RoundPlanner {
@@ -99,6 +121,9 @@ impl BuildKind for AutoIndex {
                 let shards =
                     select_fragments(manifest, index, base_index.count_shards(), &mut shard_map);
                 plans.extend(planner.plan_extension(&self.base, base_index, &shards)?);
+            }
+            if self.merges_key_lookups {
+                plans.extend(planner.plan_key_lookup_merges(manifest));
             }
             Ok(plans)
         };
@@ -120,6 +145,24 @@ impl BuildKind for AutoIndex {
             if !built.segments.is_empty() {
                 updates.push(self.create_update(index, built, view.logged));
             }
+        }
+        // The commit attaches derived files to fragments, so any index can carry the key lookups.
+        let key_lookups = view.logged.list_key_lookups();
+        if let Some(update) = updates.first_mut() {
+            update.derived_files.extend(key_lookups);
+        } else if let Some(index) = self
+            .base
+            .indexes
+            .first()
+            .filter(|_| !key_lookups.is_empty())
+        {
+            updates.push(IndexUpdate {
+                name: index.spec.name.clone(),
+                build_id: index.build_id,
+                replaced_segments: Vec::new(),
+                new_segments: Vec::new(),
+                derived_files: key_lookups,
+            });
         }
         Ok(Change::AutoIndex(updates))
     }

@@ -76,8 +76,9 @@ async fn commit_build(
     let base = load_base_manifest(term, build)
         .await
         .map_err(Rejection::Failed)?;
+    let merges_key_lookups = term.get_key_lookup_delay(&build.scope.table).is_zero();
     let (kind, submitted_at) =
-        decode_request(&build.transaction, &base).map_err(Rejection::Failed)?;
+        decode_request(&build.transaction, &base, merges_key_lookups).map_err(Rejection::Failed)?;
     let base_version = base.version.number;
     let driver = Driver::load_build(term, build, &*kind, base, submitted_at);
     let driver = driver.await.map_err(Rejection::Failed)?;
@@ -132,6 +133,7 @@ async fn load_base_manifest(term: &Term, build: &OpenBuild) -> Result<Arc<Manife
 fn decode_request(
     transaction: &Transaction,
     base: &Arc<Manifest>,
+    merges_key_lookups: bool,
 ) -> Result<(Box<dyn BuildKind>, Duration)> {
     if transaction.operation == Operation::Import {
         let BuildDescription {
@@ -152,7 +154,10 @@ fn decode_request(
     }
     let description = BuildDescription::decode(transaction)?;
     let kind: Box<dyn BuildKind> = if transaction.operation == Operation::AutoIndex {
-        Box::new(AutoIndex { base: base.clone() })
+        Box::new(AutoIndex {
+            base: base.clone(),
+            merges_key_lookups,
+        })
     } else {
         Box::new(IndexBuild::new(description.request, base)?)
     };

@@ -24,6 +24,16 @@ pub trait SegmentPlanner: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Returns the fragments of each key lookup that `auto_index` writes, of at most `max_row_count` rows.
+    fn plan_key_lookup_merges(
+        &self,
+        _schema: &Schema,
+        _fragments: &[Arc<Fragment>],
+        _max_row_count: u64,
+    ) -> Vec<Vec<Arc<Fragment>>> {
+        Vec::new()
+    }
+
     /// Whether one graph builds all shards of the index. Otherwise each request has one shard.
     fn shares_model(&self, spec: &IndexSpec) -> bool;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stagedex_core::{Result, codec};
+use stagedex_core::{ErrorKind, Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
     LeaderEvent, OpenRequest, Operation, Outcome, Rejection, TableState, TransactionState,
@@ -15,7 +15,7 @@ use stagedex_table::{
 };
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::auto_index::is_auto_index_due;
+use crate::auto_index::{is_auto_index_due, is_key_lookup_merge_due};
 use crate::cleanup::clean_table;
 use crate::description::BuildDescription;
 use crate::fallback_worker::run_fallback_worker;
@@ -196,12 +196,22 @@ fn has_expiry_timer(term: &Term, table: &str) -> bool {
 async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
     let mut delay = term.options.auto_index_delay;
     loop {
-        let poll = |state: &TableState| is_auto_index_due(state).then_some(());
-        term.wait_for_table(table, poll).await;
+        let retry_delay = term.get_key_lookup_delay(table);
+        let is_lookup_due =
+            |state: &TableState| retry_delay.is_zero() && is_key_lookup_merge_due(term, state);
+        let poll =
+            |state: &TableState| (is_auto_index_due(state) || is_lookup_due(state)).then_some(());
+        tokio::select! {
+            biased;
+            () = term.wait_for_table(table, poll) => {}
+            () = term.environment.sleep(retry_delay), if !retry_delay.is_zero() => continue,
+        }
         // The delay lets a burst of appends share one segment.
         term.environment.sleep(delay).await;
         // An open transaction holds versions against expiry, so it must be able to finish.
-        let is_due = term.get_table(table).is_some_and(|s| is_auto_index_due(&s));
+        let state = term.get_table(table);
+        let merges_key_lookups = state.as_ref().is_some_and(is_lookup_due);
+        let is_due = merges_key_lookups || state.as_ref().is_some_and(is_auto_index_due);
         if !is_due || !term.dispatcher.inspect(Scheduler::can_run_auto_index) {
             continue;
         }
@@ -209,6 +219,13 @@ async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
             Ok(()) => term.options.auto_index_delay,
             Err(error) => {
                 tracing::warn!(table, %error, "auto_index failed");
+                if merges_key_lookups && error.kind != ErrorKind::Cancelled && !error.is_retryable()
+                {
+                    let retry_time = term.environment.now() + MAX_AUTO_INDEX_FAILURE_DELAY;
+                    term.key_lookup_retry_times
+                        .lock()
+                        .insert(table.into(), retry_time);
+                }
                 MAX_AUTO_INDEX_FAILURE_DELAY.min(delay * 2 + Duration::from_secs(1))
             }
         };

@@ -96,6 +96,9 @@ pub(crate) struct Term {
     pub fleet_known_at: Duration,
     /// See [`CoordinatorOptions::max_row_range_count`].
     pub row_range_permits: Semaphore,
+    /// By table, until when `auto_index` merges no key lookups, because that has failed. One damaged
+    /// data file would otherwise stop the merges of all segments.
+    pub key_lookup_retry_times: Mutex<BTreeMap<String, Duration>>,
     registry: Mutex<Registry>,
 }
 
@@ -127,6 +130,7 @@ impl Term {
             environment,
             ended: CancellationToken::new(),
             highest_epoch: AtomicU64::new(epoch),
+            key_lookup_retry_times: Mutex::default(),
             registry: Mutex::default(),
         });
         (term, events)
@@ -213,6 +217,14 @@ impl Term {
     /// Returns the latest state of `table` that this term has seen.
     pub fn get_table(&self, table: &str) -> Option<TableState> {
         Some(self.registry.lock().tables.get(table)?.state.clone())
+    }
+
+    /// See [`Self::key_lookup_retry_times`].
+    pub fn get_key_lookup_delay(&self, table: &str) -> Duration {
+        let retry_time = self.key_lookup_retry_times.lock().get(table).copied();
+        retry_time
+            .unwrap_or_default()
+            .saturating_sub(self.environment.now())
     }
 
     pub fn get_statistics(&self) -> LeaderStatistics {

@@ -67,6 +67,15 @@ impl SegmentPlanner for IndexPlanner {
         stagedex_writer::plan_build_lookups(schema, fragments)
     }
 
+    fn plan_key_lookup_merges(
+        &self,
+        schema: &Schema,
+        fragments: &[Arc<Fragment>],
+        max_row_count: u64,
+    ) -> Vec<Vec<Arc<Fragment>>> {
+        stagedex_writer::plan_lookup_merges(schema, fragments, max_row_count)
+    }
+
     fn shares_model(&self, spec: &IndexSpec) -> bool {
         get_index_type(&spec.kind).shares_model()
     }

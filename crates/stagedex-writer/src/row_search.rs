@@ -13,7 +13,7 @@ use stagedex_table::Manifest;
 
 use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row};
 use crate::key_cache::{KeyCache, hash_key};
-use crate::key_lookups::MIN_FRAGMENT_ROW_COUNT;
+use crate::key_lookup_plan::MIN_FRAGMENT_ROW_COUNT;
 use crate::key_set::{KeyMatch, KeySet};
 use crate::order_column::OrderColumn;
 use crate::run_blocking;

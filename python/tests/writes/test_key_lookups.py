@@ -43,7 +43,7 @@ def test_workers_merge_the_key_lookups_of_separate_appends(testbed, file_count):
     wait_for("the key lookups", lambda: count_lookup_bytes(table) >= min_bytes)
     wait_for("a cheap upsert", lambda: measure_upsert(coordinator, table, [500_000]) < 3_000_000)
     assert table.describe()["row_count"] == file_count * 100_000 + 1
-    assert table.verify()["ok"]
+    assert testbed.start_query_node().send_post("verify", {}).require_success()["ok"]
 
 
 def test_write_leaves_a_large_merge_of_key_lookups_to_the_workers(testbed):
@@ -71,3 +71,46 @@ def test_build_writes_key_lookups_that_exceed_the_memory_of_one_thread(testbed):
     assert "key_lookup" in [stage["name"] for stage in status["stages"]]
     assert measure_upsert(coordinator, table, [500_000]) < 3_000_000
     assert table.describe()["row_count"] == 36_000_000
+
+
+def test_damaged_data_file_does_not_stop_the_merges_of_segments(testbed):
+    coordinator = testbed.start_coordinator("--lease-timeout=2s")
+    worker = testbed.start_worker(store_proxy=True)
+    table = coordinator.create_table(create_rows([-1]), ScalarIndex("is_listed"))
+    worker.store_proxy.refuse_requests()
+    # No merge of segments includes the first file, which is larger than all later ones together.
+    table.add(create_rows(np.random.default_rng(0).integers(2**31, size=300_000)))
+    path = max(
+        (it for it in table.list_files() if it["kind"] == "data"), key=lambda it: it["size_bytes"]
+    )["path"]
+    testbed.open_bucket().delete_file(path)
+    append_interleaved_keys(table, 6, 20_000)
+    for key in range(8):
+        table.add(create_rows([5_000_000 + key]))
+    worker.store_proxy.clear_fault()
+    wait_for("the merge", lambda: table.describe()["indexes"][0]["segment_count"] <= 4, timeout=90)
+    assert "key_lookup failed" in coordinator.log_path.read_text()
+
+
+def test_concurrent_upserts_beside_a_staged_rebuild_keep_one_row_of_each_key(testbed):
+    node = testbed.start_cluster()
+    table = node.create_table(create_rows([-1]), ScalarIndex("is_listed"))
+    for start in range(0, 1_000_000, 100_000):
+        table.add(create_rows(np.arange(start, start + 100_000)))
+    job = table.rebuild_indexes(publish="manual")
+    job.wait()
+
+    def send_upserts(seed):
+        generator = np.random.default_rng(seed)
+        for _ in range(80):
+            table.upsert(create_rows(generator.choice(1_000_000, 50, replace=False)))
+
+    for future in [testbed.start_thread(send_upserts, seed) for seed in range(4)]:
+        future.result()
+    assert table.describe()["row_count"] == 1_000_001
+    assert 0 < count_lookup_bytes(table) < 500_000
+    job.publish()
+    job.wait()
+    send_upserts(0)
+    assert table.describe()["row_count"] == 1_000_001
+    assert table.verify()["ok"]

@@ -172,6 +172,32 @@ async fn measure_upsert(cluster: &Cluster, keys: &[i64]) -> (u64, u64) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upserts_of_distant_keys_rewrite_no_key_of_ordered_fragments() {
+    const FRAGMENT_ROW_COUNT: i64 = 50_000;
+    for fragment_count in [8, 80] {
+        let (cluster, row_count) = (Cluster::new().await, fragment_count * FRAGMENT_ROW_COUNT);
+        let starts = (0..row_count).step_by(FRAGMENT_ROW_COUNT as usize);
+        let parts = starts.map(|start| create_integer_rows(start..start + FRAGMENT_ROW_COUNT, 0));
+        append_parts(&cluster, parts).await;
+        for index in 0..30 {
+            let cost = measure_upsert(&cluster, &[index, row_count - 1 - index]).await;
+            // A merge reads the file of each earlier upsert in two requests.
+            assert!(
+                cost.0 <= 25 + 2 * index as u64 && cost.1 <= 1_500_000,
+                "{row_count}: {cost:?}"
+            );
+        }
+        let cost = measure_upsert(&cluster, &[row_count / 2]).await;
+        assert!(cost.0 <= 20 && cost.1 <= 1_000_000, "{row_count}: {cost:?}");
+        let manifest = cluster.read_manifest(Strong).await;
+        assert_eq!(manifest.count_live_rows(), row_count as u64);
+        let covered = manifest.fragments.iter();
+        let mut covered = covered.filter(|it| find_key_lookup(it).is_some());
+        assert!(covered.all(|it| it.row_count <= 2));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn key_is_searched_only_in_the_lookups_whose_fragments_may_hold_it() {
     const RANGE_ROW_COUNT: i64 = 240_000;
     const KEY_COUNT: i64 = 12;
