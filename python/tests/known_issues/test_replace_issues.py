@@ -17,10 +17,9 @@ def create_rows(keys, updated_at):
     return pa.table({"id": keys, "updated_at": np.full(len(keys), updated_at), "shop": keys % 10})
 
 
-def stage_replace(testbed, name, file_count):
+def stage_replace(testbed, name, file_count, *indexes):
     """Return a new table, and a staged import of the same rows."""
-    rows = create_rows(range(file_count * FILE_ROW_COUNT), 1)
-    indexes = ScalarIndex("shop", name="shops"), ScalarIndex("updated_at")
+    rows = create_rows(np.random.default_rng(0).permutation(file_count * FILE_ROW_COUNT), 1)
     table = testbed.coordinator.create_table(rows, *indexes, name=name)
     for index in range(file_count):
         content = encode_parquet(rows.slice(index * FILE_ROW_COUNT, FILE_ROW_COUNT))
@@ -39,7 +38,8 @@ def stage_replace(testbed, name, file_count):
 @mark_known_issue("H101: a staged replace repeats its catch-up without end after an index change")
 def test_staged_replace_becomes_idle_after_the_drop_of_an_index(testbed):
     node = testbed.start_cluster()
-    table, job = stage_replace(testbed, "products", 1)
+    indexes = ScalarIndex("shop", name="shops"), ScalarIndex("updated_at")
+    table, job = stage_replace(testbed, "products", 1, *indexes)
     table.drop_index("shops")
     start_count = job.status()["attempt_count"]
     for key in (1, 2):
@@ -50,7 +50,7 @@ def test_staged_replace_becomes_idle_after_the_drop_of_an_index(testbed):
     assert job.status()["attempt_count"] - start_count < 50
 
 
-@mark_known_issue("H113: each catch-up of a staged replace reads all keys of its source")
+@mark_known_issue("H113: without an index, each catch-up reads all keys of an unordered source")
 def test_reads_of_a_staged_replace_for_the_same_upserts_do_not_grow_with_its_source(testbed):
     testbed.start_coordinator()
     worker, node = testbed.start_worker(store_proxy=True), testbed.start_query_node()
