@@ -179,7 +179,8 @@ pub struct ImportRequest {
     #[serde(default, skip_serializing_if = "ImportMode::is_append")]
     pub mode: ImportMode,
     /// For `replace`, the table's version that the source reflects. A later write of rows ends the import
-    /// in `conflict`, unless `if_greater` resolves it. The default is the latest version at submission, and a retry keeps it.
+    /// in `conflict`, unless `if_greater` resolves it. It is required if the table has had a row write since its last
+    /// `replace`, or ever if there was none. Otherwise the default is the latest version. A retry keeps it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub since_version: Option<u64>,
     /// For `upsert`, a column: a row replaces a stored one only if its value there is greater. For
@@ -217,7 +218,7 @@ impl ImportRequest {
         Err(Error::invalid_input(message))
     }
 
-    /// Fixes the defaults of an import whose base version has the number `base_version`.
+    /// Fixes the defaults of an import of release 0.5.0, whose base version has the number `base_version`.
     pub(crate) fn resolve_defaults(&mut self, base_version: u64) {
         if self.mode == ImportMode::Replace {
             self.since_version.get_or_insert(base_version);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stagedex_core::{Error, IndexSpec, Result, codec};
 use stagedex_table::{
-    Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, StagingUpdate, Transaction,
-    TransactionId, TransactionState,
+    Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, StagingUpdate, TableState,
+    Transaction, TransactionId, TransactionState,
 };
 
 use crate::description::{BuildDescription, StoredRequest};
@@ -71,8 +71,16 @@ pub(crate) async fn submit_build(
         Some(IndexSpec::clone(&plan.spec))
     });
     let resolved_indexes = resolved_indexes.collect();
+    let fingerprint = submission.compute_fingerprint(&request);
     let mut status = submission
-        .open_build(Operation::Build, request, resolved_indexes, None, None)
+        .open_build(
+            Operation::Build,
+            request,
+            fingerprint,
+            resolved_indexes,
+            None,
+            None,
+        )
         .await?;
     if status.state == BuildState::Running && status.stages.is_empty() {
         status.stages = LoggedBuild::from_entries([LogEntry::Plan(plans)]).summarize_stages();
@@ -83,7 +91,7 @@ pub(crate) async fn submit_build(
 pub(crate) async fn submit_import(
     term: &Arc<Term>,
     table: &str,
-    request: ImportRequest,
+    mut request: ImportRequest,
     idempotency_key: Option<&str>,
     retried_build: Option<&Outcome>,
 ) -> Result<BuildStatus> {
@@ -95,21 +103,70 @@ pub(crate) async fn submit_import(
     };
     let check = async {
         get_import_planner(&term.options)?.authorize_request(&request)?;
-        request.validate(fence_table(term, table).await?.head.get_latest()?.id.number)?;
-        submission.check_earlier_retries().await
+        let state = fence_table(term, table).await?;
+        request.validate(state.head.get_latest()?.id.number)?;
+        let mut since_version = request.since_version;
+        if request.mode == ImportMode::Replace && since_version.is_none() {
+            since_version = Some(resolve_since_version(term, table, &state).await?);
+        }
+        Ok((submission.check_earlier_retries().await?, since_version))
     };
-    let first_import = submission.admit_request(check.await).await?;
-    let resolves_writes = request.mode == ImportMode::Replace && request.if_greater.is_some();
-    let since_version = resolves_writes.then(|| request.since_version.unwrap_or(u64::MAX));
+    let (first_import, since_version) = submission.admit_request(check.await).await?;
+    let fingerprint = submission.compute_fingerprint(&request);
+    // A write between the check and the opening of the transaction is then after `since_version`.
+    request.since_version = since_version.or(request.since_version);
+    let held_version = request
+        .since_version
+        .filter(|_| request.if_greater.is_some());
     submission
         .open_build(
             Operation::Import,
             request,
+            fingerprint,
             Vec::new(),
             first_import,
-            since_version,
+            held_version,
         )
         .await
+}
+
+/// Returns the `since_version` of a replacement that names none. Fails unless the table's rows are those
+/// of its creation or of a recorded replacement, because no export is as new as its submission.
+async fn resolve_since_version(term: &Term, table: &str, state: &TableState) -> Result<u64> {
+    let (latest, manifest) = (state.head.get_latest()?, state.manifest.as_ref());
+    let manifest = manifest.ok_or_else(|| Error::internal("the table has no manifest"))?;
+    let (latest_version, write_version) = (manifest.version.number, manifest.write_version);
+    let is_last_write = |state: &TransactionState| {
+        let TransactionState::Closed(Outcome {
+            transaction,
+            result: Ok(committed),
+            ..
+        }) = state
+        else {
+            return false;
+        };
+        committed.version.number == write_version
+            && transaction.operation == Operation::Import
+            && BuildDescription::<ImportRequest>::decode(transaction)
+                .is_ok_and(|it| it.request.mode == ImportMode::Replace)
+    };
+    // Version 1 creates the table, without rows.
+    if write_version == 1
+        || latest.operation == Operation::Replace
+        || term
+            .leader
+            .list_builds(table)
+            .await?
+            .iter()
+            .any(is_last_write)
+    {
+        return Ok(latest_version);
+    }
+    Err(Error::invalid_input(format!(
+        "since_version is required, because version {write_version} wrote rows that the source may \
+         lack; pass the table's version from before the export, which `stagedex table show` and GET \
+         /v1/tables/TABLE return, or the latest version {latest_version} to discard all writes so far"
+    )))
 }
 
 pub(crate) async fn retry_build(
@@ -301,20 +358,25 @@ impl Submission<'_> {
         }
     }
 
+    /// `request` is as the client gave it. That of a retry depends on the table, so only the retried
+    /// build identifies it.
+    fn compute_fingerprint(&self, request: &impl StoredRequest) -> Fingerprint {
+        match self.retried_build {
+            Some(retried) => compute_retry_fingerprint(retried.transaction.id),
+            None => Fingerprint::compute(&request.encode_identity()),
+        }
+    }
+
     /// Opens the transaction of a build. The head that shows it starts its driver.
     async fn open_build(
         &self,
         operation: Operation,
         request: impl StoredRequest,
+        fingerprint: Fingerprint,
         resolved_indexes: Vec<IndexSpec>,
         first_import: Option<TransactionId>,
         since_version: Option<u64>,
     ) -> Result<BuildStatus> {
-        // The request of a retry depends on the table, so only the retried build identifies it.
-        let fingerprint = match self.retried_build {
-            Some(retried) => compute_retry_fingerprint(retried.transaction.id),
-            None => Fingerprint::compute(&request.encode_identity()),
-        };
         let description = BuildDescription {
             request,
             resolved_indexes,

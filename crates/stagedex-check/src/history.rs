@@ -130,6 +130,7 @@ pub enum Request {
         source: String,
         rows: Vec<Row>,
         is_staged: bool,
+        since_version: u64,
     },
     PublishBuild(String),
     RetryBuild(String),

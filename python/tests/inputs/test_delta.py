@@ -300,7 +300,7 @@ def test_replace_follows_the_deletes_of_the_source(source, table):
     source.import_rows()
     table.create_index(stagedex.TextIndex("title")).wait()
     source.delete_positions(source.find_actions("add")[0], [1, 3], "u")
-    source.import_rows(mode="replace")
+    source.import_rows(mode="replace", since_version=table.describe()["version"])
     assert [row["id"] for row in table.search("title").to_list()] == [0, 2, 4]
 
 

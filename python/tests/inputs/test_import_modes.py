@@ -81,6 +81,29 @@ def test_replace_never_undoes_a_later_write(table, write_source):
     assert table.count_rows() == 10
 
 
+@pytest.mark.parametrize("if_greater", [None, "revision"])
+def test_replace_needs_since_version_after_a_write(table, write_source, if_greater):
+    source, options = write_source(create_rows([1, 2], 1)), {"if_greater": if_greater}
+    writes = [
+        lambda: table.add(create_rows([3], 2)),
+        lambda: table.delete("id = 1"),
+        lambda: table.restore(2),
+    ]
+    for write in writes:
+        # Neither a build, a restore of indexes nor a delete of no rows is a write.
+        table.import_parquet(source, mode="replace", **options).wait()
+        version = table.create_index(TextIndex("title")).wait()["committed_version"]
+        table.restore(version, indexes_only=True)
+        table.delete("id < 0")
+        table.import_parquet(source, mode="replace", **options).wait()
+        write()
+        version = table.describe()["version"]
+        with pytest.raises(InvalidInputError, match=f"version {version} .*stagedex table show"):
+            table.import_parquet(source, mode="replace", **options)
+        assert table.describe()["version"] == version
+        replace_rows(table, source, **options).wait()
+
+
 def test_replace_refuses_a_source_without_rows_or_without_a_stored_column(table, write_source):
     fill_table(table)
     table.add_column("stock", "Int64")

@@ -15,8 +15,8 @@ pub(super) struct ObservedBuild<'a> {
     pub names: &'a [IndexName],
     /// The rows of an import, which has no `names`.
     pub imported_rows: Option<&'a [Row]>,
-    /// Whether `imported_rows` replace all others.
-    pub is_replacement: bool,
+    /// Set if `imported_rows` replace all others.
+    pub since_version: Option<u64>,
     /// Whether it waits to be published.
     pub is_staged: bool,
     /// The start of the first attempt to submit it.
@@ -63,7 +63,10 @@ pub(super) fn resolve_builds<'a>(history: &'a History, report: &mut Report) -> B
         let observed = ObservedBuild {
             names,
             imported_rows,
-            is_replacement: matches!(exchange.request, Request::StartReplacement { .. }),
+            since_version: match exchange.request {
+                Request::StartReplacement { since_version, .. } => Some(since_version),
+                _ => None,
+            },
             is_staged: matches!(
                 exchange.request,
                 Request::StageBuild
@@ -132,8 +135,8 @@ fn check_final_state(history: &History, observed: &ObservedBuild, report: &mut R
 pub(super) fn check_conflicts(builds: &Builds, model: &Model, report: &mut Report) {
     for observed in builds.values() {
         let build = observed.build;
-        if observed.is_replacement {
-            check_replacement(observed, model, report);
+        if let Some(since_version) = observed.since_version {
+            check_replacement(observed, since_version, model, report);
             continue;
         }
         let mut later_commits = model.commits.range(build.base_version + 1..);
@@ -144,7 +147,8 @@ pub(super) fn check_conflicts(builds: &Builds, model: &Model, report: &mut Repor
                 _ => false,
             },
             Commit::Build(other) => {
-                other.is_replacement || other.names.iter().any(|name| observed.names.contains(name))
+                other.since_version.is_some()
+                    || other.names.iter().any(|name| observed.names.contains(name))
             }
         });
         let problem = match (build.state, winner) {

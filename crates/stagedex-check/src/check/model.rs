@@ -41,7 +41,7 @@ impl<'a> Commit<'a> {
 
     fn get_operation(self) -> &'static str {
         match self {
-            Self::Build(build) if build.is_replacement => "replace",
+            Self::Build(build) if build.since_version.is_some() => "replace",
             Self::Build(build) => build.imported_rows.map_or("build", |_| "append"),
             Self::Write(write) => match write.write {
                 Write::Append(_) | Write::Commit { .. } => "append",
@@ -92,7 +92,7 @@ impl Snapshot {
     }
 
     pub fn apply_build(&mut self, observed: &ObservedBuild) {
-        if observed.is_replacement {
+        if observed.since_version.is_some() {
             self.rows = Rc::default();
             for build_id in self.indexes.values_mut() {
                 build_id.clone_from(&observed.build.build_id);

@@ -67,10 +67,14 @@ pub(super) fn check_publications(history: &History, builds: &Builds, report: &mu
     }
 }
 
-/// The `since_version` of `observed` is its base version.
-pub(super) fn check_replacement(observed: &ObservedBuild, model: &Model, report: &mut Report) {
+pub(super) fn check_replacement(
+    observed: &ObservedBuild,
+    since_version: u64,
+    model: &Model,
+    report: &mut Report,
+) {
     let build = observed.build;
-    let later_commits = model.commits.range(build.base_version + 1..);
+    let later_commits = model.commits.range(since_version + 1..);
     let mut writes = later_commits.filter(|(_, commit)| match commit {
         Commit::Write(_) => true,
         Commit::Build(other) => {

@@ -156,12 +156,15 @@ impl HttpClient {
                 post_json("/builds", body)
             }
             Request::StartReplacement {
-                source, is_staged, ..
+                source,
+                is_staged,
+                since_version,
+                ..
             } => {
                 let publish = if *is_staged { "manual" } else { "auto" };
                 post_json(
                     "/imports",
-                    json!({"source": source, "mode": "replace", "publish": publish}),
+                    json!({"source": source, "mode": "replace", "publish": publish, "since_version": since_version}),
                 )
             }
             Request::PublishBuild(id) => post(&format!("/builds/{id}/publish")),

@@ -9,7 +9,7 @@ use rand::Rng;
 use super::Workload;
 use super::bucket::Bucket;
 use super::builds::create_full_build_request;
-use crate::history::{BuildState, Consistency, Query, Request};
+use crate::history::{BuildState, Consistency, Query, Reply, Request};
 
 const SOURCE_ROW_COUNT: u64 = 300;
 const STAGED_QUERY_COUNT: usize = 8;
@@ -27,11 +27,16 @@ impl Workload {
                 let Ok(source) = self.upload_source(&bucket, &rows).await else {
                     continue;
                 };
+                let Reply::Table(table) = self.send_until_definite(&Request::GetTable, None).await
+                else {
+                    continue;
+                };
                 let is_staged = night % 6 != 3;
                 request = Request::StartReplacement {
                     source,
                     rows,
                     is_staged,
+                    since_version: table.version,
                 };
             }
             let is_done = AtomicBool::new(!has_writes);

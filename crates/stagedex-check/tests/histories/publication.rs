@@ -53,6 +53,7 @@ fn create_fixture(base_version: u64) -> Fixture {
         source: String::new(),
         rows: vec![NEW_ROW],
         is_staged: true,
+        since_version: base_version,
     };
     let create_reply = |state| create_replacement(state, base_version);
     fixture.add_keyed(

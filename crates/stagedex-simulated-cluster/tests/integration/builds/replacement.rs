@@ -25,9 +25,18 @@ fn create_request() -> ImportRequest {
     }
 }
 
+/// The source reflects the latest version.
 async fn submit_replacement(cluster: &Fixture, request: &ImportRequest) -> String {
+    let request = ImportRequest {
+        since_version: cluster
+            .get_head(TABLE)
+            .unwrap()
+            .latest
+            .map(|it| it.id.number),
+        ..request.clone()
+    };
     cluster
-        .submit_import(TABLE, request)
+        .submit_import(TABLE, &request)
         .await
         .unwrap()
         .build_id
