@@ -22,3 +22,7 @@ None of the others was built. A type may refer only to a `fixed`, so a schema is
 ## Memory
 
 A task's reservation was the largest single request. What lasts now has a `HeldMemory`, and every request is added to their sum: the listing, the index of deletes, the files that are open, and a data file's deleted positions.
+
+## Fuzzing
+
+The targets `iceberg` and `delta` each replace one metadata file of a small valid table. In 10 minutes, at optimization level 1 with debug assertions and inputs of up to 8 KiB, they ran 676,000 and 162,000 inputs without an abort, a timeout or an exhausted memory limit. A listing turns a panic into an error, so the fuzzer does not report those. Compressed Avro blocks and sidecars have no seed. No table of Spark was read with the new decoder.

@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Tests.** `test_partition_whose_name_avro_escapes_has_its_values_and_its_own_deletes`. The matching of delete files, which moved too, also has `test_position_deletes_apply_by_partition_or_by_the_bounds_of_their_paths` and `test_deletes_apply_to_the_older_files_of_a_widened_partition`.
 
-**Cost.** About 900 lines that the crate used to provide.
+**Cost.** About 1,000 lines that the crate used to provide.
