@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, Result, Segment};
-use stagedex_table::{MAX_MERGED_SEGMENT_ROW_COUNT, compute_merge_tier};
+use stagedex_table::{MAX_MERGED_SEGMENT_ROW_COUNT, SegmentSize, compute_merge_tier};
 
 use crate::build_kind::BuildView;
 use crate::job::Job;
@@ -16,6 +16,8 @@ use crate::{JobInput, JobPlan};
 
 /// In one round, `task_row_count` gives at most this fraction of the leader's limit on row ranges.
 const ROW_RANGE_DIVISOR: u32 = 1000;
+/// A round that has more small fragments is replaced only by one of at least half of its cost.
+const MAX_FREE_FRAGMENT_COUNT: u64 = 32;
 
 /// Returns a job for the fragments that each index lacks, provided that some index lacks at least
 /// `min_row_count` rows and that every model is trained. In a staged build, which runs any number of
@@ -38,10 +40,9 @@ pub(crate) fn plan_catch_up(
     }
     let mut replaced_jobs = 0..0;
     if view.is_staged {
-        let row_counts = gaps
-            .iter()
-            .map(|(_, it)| it.iter().map(|f| f.count_live_rows()).sum());
-        replaced_jobs = select_replaced_jobs(view, row_counts.max().unwrap_or(0));
+        let sizes = gaps.iter().map(|(_, it)| measure_fragments(it.iter()));
+        let size = sizes.max_by_key(|size| size.row_count);
+        replaced_jobs = select_replaced_jobs(view, size.unwrap_or_default());
         gaps = list_uncovered_fragments(view, &replaced_jobs);
     }
     // Appends can bring any number of rows after the build's tasks were counted.
@@ -83,9 +84,16 @@ pub(crate) fn plan_catch_up(
     Ok(plans)
 }
 
-/// Returns the jobs that a round of `row_count` new rows replaces, so that one round of each merge tier
-/// remains.
-fn select_replaced_jobs(view: &BuildView<'_>, mut row_count: u64) -> Range<u32> {
+fn measure_fragments<'a>(fragments: impl Iterator<Item = &'a Arc<Fragment>>) -> SegmentSize {
+    fragments.fold(SegmentSize::default(), |size, fragment| SegmentSize {
+        row_count: size.row_count + fragment.count_live_rows(),
+        fragment_count: size.fragment_count + 1,
+    })
+}
+
+/// Returns the jobs that a round of new fragments of `size` replaces, so that one round of each merge
+/// tier remains, and one for each doubling of the small fragments.
+fn select_replaced_jobs(view: &BuildView<'_>, mut size: SegmentSize) -> Range<u32> {
     let (mut rounds, mut end) = (BTreeMap::<usize, (u32, RoaringBitmap)>::new(), 0);
     for job in view
         .logged
@@ -103,13 +111,18 @@ fn select_replaced_jobs(view: &BuildView<'_>, mut row_count: u64) -> Range<u32> 
         let fragments = fragment_ids
             .iter()
             .filter_map(|id| view.latest.find_fragment(id));
-        let round_row_count: u64 = fragments.map(|it| it.count_live_rows()).sum();
-        if compute_merge_tier(round_row_count) > compute_merge_tier(row_count)
-            || row_count + round_row_count > MAX_MERGED_SEGMENT_ROW_COUNT
+        let round = measure_fragments(fragments);
+        let has_too_many_fragments = round.fragment_count > MAX_FREE_FRAGMENT_COUNT
+            && round.compute_merge_cost() > round.row_count.max(2 * size.compute_merge_cost());
+        if compute_merge_tier(round.row_count) > compute_merge_tier(size.row_count)
+            || size.row_count + round.row_count > MAX_MERGED_SEGMENT_ROW_COUNT
+            || has_too_many_fragments
         {
             break;
         }
-        (start, row_count) = (first_number, row_count + round_row_count);
+        start = first_number;
+        size.row_count += round.row_count;
+        size.fragment_count += round.fragment_count;
     }
     start..end
 }

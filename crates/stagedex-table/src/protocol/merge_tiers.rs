@@ -18,7 +18,7 @@ pub const MAX_MERGED_SEGMENT_ROW_COUNT: u64 = 16 << 20;
 const FRAGMENT_ROW_COUNT: u64 = 1024;
 
 /// Of a segment, or of the uncovered fragments of a shard.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct SegmentSize {
     /// Without deleted rows.
     pub row_count: u64,
@@ -27,7 +27,7 @@ pub struct SegmentSize {
 
 impl SegmentSize {
     /// In rows.
-    fn compute_merge_cost(self) -> u64 {
+    pub fn compute_merge_cost(self) -> u64 {
         let fragment_count = self.fragment_count.min(self.row_count);
         self.row_count.max(fragment_count * FRAGMENT_ROW_COUNT)
     }

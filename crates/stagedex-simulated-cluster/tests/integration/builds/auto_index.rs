@@ -6,6 +6,7 @@ use stagedex_build::{BuildRequest, BuildState, PublishMode};
 use stagedex_table::Settings;
 
 use crate::builds::fixture::*;
+use crate::builds::staging::read_staged_build;
 
 #[test]
 fn auto_index_covers_appends_merges_segments_and_then_becomes_idle() {
@@ -159,5 +160,40 @@ fn merges_beside_a_staged_build_read_each_fragment_a_few_times() {
         }
         let manifest = cluster.verify_latest().await;
         assert!(is_fully_covered(&manifest));
+    });
+}
+
+#[test]
+fn round_of_a_staged_build_does_not_read_all_earlier_appends_again() {
+    run_scenario(AUTO_INDEXED, async |cluster| {
+        cluster.time_build().await;
+        let request = BuildRequest {
+            publish: PublishMode::Manual,
+            ..BuildRequest::default()
+        };
+        let build_id = cluster
+            .submit_request(TABLE, &request)
+            .await
+            .unwrap()
+            .build_id;
+        cluster.expect_state(&build_id, BuildState::Staged).await;
+        for append_count in [40, 160] {
+            for _ in 0..append_count {
+                cluster.append_fragment(1).await;
+            }
+            cluster.sleep(PAUSE).await;
+            let mut read_count = 0;
+            for _ in 0..4 {
+                cluster.append_fragment(1).await;
+                cluster.sleep(PAUSE).await;
+                let (manifest, _) = read_staged_build(cluster, &build_id).await.unwrap();
+                assert!(is_fully_covered(&manifest) && manifest.indexes[0].segments.len() <= 5);
+                let ids = manifest.indexes[0].segments.iter();
+                let ids = ids.map(|entry| &entry.segment.fragment_ids);
+                read_count += ids.max_by_key(|ids| ids.max()).unwrap().len();
+            }
+            // One of the four rounds may double a segment.
+            assert!(read_count <= 4 * 33 + 204, "{append_count}: {read_count}");
+        }
     });
 }
