@@ -68,13 +68,21 @@ impl KeySet {
         slices: &[FragmentSlice],
         rows: &dyn RowSource,
     ) -> Result<Vec<KeyMatch>> {
-        let mut matches = Vec::new();
+        let (mut matches, mut index) = (Vec::new(), 0);
         rows.scan_rows(slices, &[key_column], &mut |batch| {
             let mut keys = KeyColumnBuilder::default();
             keys.extend_from_array(&batch.columns[0])?;
             let keys = keys.build();
             for (row, &stored) in batch.addresses.iter().enumerate() {
-                if let Ok(index) = self.keys.binary_search(&keys.get_key(row)) {
+                // In an ordered fragment, a key mostly has the same `index` as the previous one.
+                let key = keys.get_key(row);
+                let (lower, upper) = self.keys.split_at(index);
+                if lower.last().is_some_and(|it| *it >= key)
+                    || upper.first().is_some_and(|it| *it < key)
+                {
+                    index = self.keys.partition_point(|it| *it < key);
+                }
+                if self.keys.get(index) == Some(&key) {
                     matches.push(KeyMatch {
                         stored,
                         input: self.rows[index],

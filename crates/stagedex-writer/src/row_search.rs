@@ -179,7 +179,9 @@ impl RowSearch<'_> {
         let schema = &self.manifest.schema;
         let rows = RowReader::new(schema.clone(), self.files, self.cache.clone());
         let (hashes, mut matches) = (Vec::from_iter(keys.keys.iter().map(hash_key)), Vec::new());
-        for (fragment, stored_keys) in key_cache.extract_fragments(slices, schema, rows)? {
+        for (fragment, stored_keys) in
+            key_cache.extract_fragments(slices, self.fragments, schema, rows)?
+        {
             let count_keys = |test: &dyn Fn(Key) -> bool| {
                 keys.keys
                     .partition_point(|key| test(Fragment::truncate_key(key)))
