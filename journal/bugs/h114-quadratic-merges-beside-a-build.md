@@ -12,6 +12,6 @@ That left 272 requests for each append, because every round of the staged build 
 
 Selecting by the cost alone failed: 17 one-row commits then merged a segment of 17,000 rows. Compacting beside a build was not tried: the build's own segments cover those fragments, and would have to be built again.
 
-**Tests.** `round_of_a_staged_build_does_not_read_all_earlier_appends_again`, and `merges_beside_a_staged_build_read_each_fragment_a_few_times`: 240 appends had caused 9,961 reads of fragments, and may now cause 2,400.
+**Tests.** `round_of_a_staged_build_does_not_read_all_earlier_appends_again`, and `merges_beside_a_staged_build_read_each_fragment_a_few_times`: 240 appends had caused 9,961 reads of fragments, and may now cause 2,400. The original script counts 27 and 54 requests for each append.
 
 **Cost.** During a long build, a shard of tiny commits has one more segment for each doubling of their number.
