@@ -97,14 +97,12 @@ fn describe_definition(spec: &IndexSpec) -> IndexDescription {
     }
 }
 
-/// Returns the calibration of the largest measured segment of a vector index.
+/// Returns the calibration that stands for a vector index.
 pub fn find_calibration(index: &Index) -> Option<Calibration> {
     let is_vector = matches!(index.spec.kind, IndexKind::Vector { .. });
     let segments = index.segments.iter().filter(|_| is_vector);
-    let measured = segments
-        .filter_map(|it| SegmentMetadata::decode(&it.segment).ok())
-        .filter(|metadata| !metadata.is_legacy() && metadata.calibration.recall.is_some());
-    Some(measured.max_by_key(|it| it.row_count)?.calibration)
+    let decoded = segments.map(|it| SegmentMetadata::decode(&it.segment).ok());
+    SegmentMetadata::summarize_calibrations(&decoded.collect::<Option<Vec<_>>>()?)
 }
 
 fn describe_index(manifest: &Manifest, index: &Index) -> IndexDescription {

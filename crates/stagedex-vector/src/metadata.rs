@@ -55,6 +55,25 @@ impl SegmentMetadata {
         self.legacy.is_some()
     }
 
+    /// Returns the calibration of the largest measured segment of an index, with the lowest recall that
+    /// any segment measured. It is `None` if the measurements do not stand for the index: if they cover
+    /// under half of its rows, or if a segment has the search of format 1 or 2.
+    pub fn summarize_calibrations(segments: &[Self]) -> Option<Calibration> {
+        let is_measured = |it: &&Self| !it.is_legacy() && it.calibration.recall.is_some();
+        let measured = segments.iter().filter(is_measured);
+        let row_count: u64 = segments.iter().map(|it| it.row_count).sum();
+        if segments.iter().any(|it| it.is_legacy() && it.row_count > 0)
+            || 2 * measured.clone().map(|it| it.row_count).sum::<u64>() < row_count
+        {
+            return None;
+        }
+        let recalls = measured.clone().filter_map(|it| it.calibration.recall);
+        Some(Calibration {
+            recall: recalls.reduce(f32::min),
+            ..measured.max_by_key(|it| it.row_count)?.calibration
+        })
+    }
+
     /// Returns whether ordinary queries may be ranked by the table's own vectors.
     pub fn needs_original_vectors(&self) -> bool {
         self.calibration.has_undecided_queries
