@@ -142,7 +142,7 @@ impl IndexBuild {
             }
             // A leader of another release may have resolved the logged definition.
             let spec = jobs.first().map_or(spec, |job| &job.plan.spec);
-            let model = ModelInputs::from_query_samples(spec, query_samples);
+            let model = ModelInputs::from_query_samples(spec, manifest, query_samples);
             plans.extend(planner.plan_segments(spec, &shards, model)?);
         }
         if self.replaces_all_indexes(manifest) {

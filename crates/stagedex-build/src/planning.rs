@@ -42,13 +42,28 @@ pub(crate) fn count_row_ranges(
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ModelInputs<'a> {
     pub base_segment: Option<&'a Segment>,
+    pub replaced_segment: Option<&'a Segment>,
     pub query_sample: Option<&'a FileRef>,
 }
 
 impl<'a> ModelInputs<'a> {
-    pub fn from_query_samples(spec: &IndexSpec, query_samples: &'a QuerySamples) -> Self {
+    /// `manifest` may have an earlier index of the same name.
+    pub fn from_query_samples(
+        spec: &IndexSpec,
+        manifest: &'a Manifest,
+        query_samples: &'a QuerySamples,
+    ) -> Self {
+        let is_replaced = |it: &&Index| {
+            it.spec.name == spec.name && it.spec.kind.columns() == spec.kind.columns()
+        };
+        let replaced = manifest.indexes.iter().filter(is_replaced);
+        let segments = replaced
+            .flat_map(Index::iterate_base_segments)
+            .map(Arc::as_ref);
+        let count_bytes = |it: &&Segment| it.files.iter().map(|file| file.size_bytes).sum::<u64>();
         Self {
             base_segment: None,
+            replaced_segment: segments.max_by_key(count_bytes),
             query_sample: spec
                 .kind
                 .columns()
@@ -60,7 +75,7 @@ impl<'a> ModelInputs<'a> {
     pub fn from_base_segment(base_segment: Option<&'a Segment>) -> Self {
         Self {
             base_segment,
-            query_sample: None,
+            ..Self::default()
         }
     }
 }
@@ -136,6 +151,7 @@ impl RoundPlanner<'_> {
             rows: &RowSpace::new(fragments.clone()),
             shard_row_ranges: &Vec::from_iter(job_shards.iter().map(|shard| shard.rows.clone())),
             base_segment: model.base_segment,
+            replaced_segment: model.replaced_segment,
             query_sample: model.query_sample,
             task_row_count: self.task_row_count,
             parallelism,
@@ -164,6 +180,7 @@ pub(crate) fn check_index(
         rows: &rows,
         shard_row_ranges: rows.as_single_shard(),
         base_segment: None,
+        replaced_segment: None,
         query_sample: None,
         task_row_count: None,
         parallelism: 1,

@@ -22,6 +22,8 @@ pub struct PlanRequest<'a> {
     pub shard_row_ranges: &'a [Range<u64>],
     /// A segment of the same index whose model the new segment may reuse.
     pub base_segment: Option<&'a Segment>,
+    /// A segment of the index that the new segment replaces, whose tuning it may keep. No file of it is read.
+    pub replaced_segment: Option<&'a Segment>,
     /// Recent queries of the indexed column, as an encoded `Vec<Bytes>`. The build must not depend on it.
     pub query_sample: Option<&'a FileRef>,
     /// The upper limit on the table rows that a shuffle, text or scalar task reads.

@@ -147,6 +147,7 @@ impl<'a> Index<'a> {
                 (0..shard_count).map(|it| get_start(it)..get_start(it + 1)),
             ),
             base_segment,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: None,
             parallelism: if base_segment.is_some() { 1 } else { 4 },

@@ -75,6 +75,7 @@ impl LocalSegment {
             rows: &space,
             shard_row_ranges: space.as_single_shard(),
             base_segment: None,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: None,
             parallelism: 1,

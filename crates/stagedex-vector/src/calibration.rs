@@ -27,6 +27,9 @@ pub struct Calibration {
     pub recall: Option<f32>,
     /// The result for the users' queries, if the build of the model had a sample of them.
     pub sampled_queries: Option<QueryCalibration>,
+    /// The widening of the replaced index, which applies if the build had no sampled queries.
+    #[serde(default)]
+    pub inherited_widening: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +53,14 @@ impl Calibration {
             has_undecided_queries: false,
             recall: None,
             sampled_queries: None,
+            inherited_widening: None,
         }
+    }
+
+    /// Returns the factor by which sampled queries have raised `scanned_fraction`, in any build.
+    pub fn get_widening(&self) -> Option<f32> {
+        let measured = self.sampled_queries.map(|it| it.widening);
+        measured.or(self.inherited_widening)
     }
 
     /// Returns the fraction of the neighbors that all steps of a search together may lose.

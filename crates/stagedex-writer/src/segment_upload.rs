@@ -162,6 +162,7 @@ impl SegmentJob {
             rows: &self.rows,
             shard_row_ranges: self.rows.as_single_shard(),
             base_segment,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: None,
             parallelism: self.thread_count,

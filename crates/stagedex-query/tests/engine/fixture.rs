@@ -431,6 +431,7 @@ impl Fixture {
             rows: &row_space,
             shard_row_ranges: row_space.as_single_shard(),
             base_segment: None,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: Some(1000),
             parallelism: 16,

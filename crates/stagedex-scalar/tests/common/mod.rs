@@ -27,6 +27,7 @@ pub fn build_index(
         rows,
         shard_row_ranges: rows.as_single_shard(),
         base_segment: None,
+        replaced_segment: None,
         query_sample: None,
         task_row_count,
         parallelism: 1,

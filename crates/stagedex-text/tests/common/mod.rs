@@ -91,6 +91,7 @@ impl<'a> Build<'a> {
             rows: &self.rows,
             shard_row_ranges: self.rows.as_single_shard(),
             base_segment: None,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: self.task_row_count,
             parallelism: self.parallelism,

@@ -216,6 +216,7 @@ pub fn build_index(directory: &Path, arguments: BuildArguments) -> Result<()> {
             (0..arguments.shard_count).map(|it| get_start(it)..get_start(it + 1)),
         ),
         base_segment: None,
+        replaced_segment: None,
         query_sample: None,
         task_row_count: None,
         parallelism: 32,

@@ -149,9 +149,17 @@ pub fn calibrate_segment(
     calibration.recall = Some(1.0 - routing_loss - code_loss - BOUND_LOSS_SHARE * allowed_loss);
     let base = step.plan.base.as_ref();
     calibration.sampled_queries = base.and_then(|it| it.metadata.calibration.sampled_queries);
+    calibration.inherited_widening = step.plan.inherited_widening;
     if !sampled_searches.is_empty() {
-        let (widening, mut missed_count) =
-            choose_widening(&sampled_searches, fraction, allowed_loss);
+        // A few queries do not show that the earlier ones have become rare.
+        let is_small = sampled_searches.len() < MIN_QUERY_COUNT;
+        let min_widening = calibration.inherited_widening.take().filter(|_| is_small);
+        let (widening, mut missed_count) = choose_widening(
+            &sampled_searches,
+            fraction,
+            min_widening.unwrap_or(1.0),
+            allowed_loss,
+        );
         if calibration.max_crowding > 0.0 {
             missed_count += sampled_codes.misranked_count;
         }
@@ -159,8 +167,8 @@ pub fn calibrate_segment(
         let recall = (1.0 - loss - BOUND_LOSS_SHARE * allowed_loss).max(0.0);
         calibration.sampled_queries = Some(QueryCalibration { widening, recall });
     }
-    if let Some(sampled) = calibration.sampled_queries {
-        calibration.scanned_fraction = (sampled.widening * fraction).min(1.0);
+    if let Some(widening) = calibration.get_widening() {
+        calibration.scanned_fraction = (widening * fraction).min(1.0);
     }
     Ok(Some(calibration))
 }
@@ -176,11 +184,12 @@ fn is_outlier_query(query: &PreparedQuery<'_>, nearest_partition: u32) -> bool {
 fn choose_widening(
     searches: &[SimulatedSearch<'_>],
     fraction: f32,
+    min_widening: f32,
     allowed_loss: f32,
 ) -> (f32, f32) {
     // A few unusual queries must not slow a table that has hardly any others yet.
     let hit_count = CALIBRATED_LIMIT * searches.len().max(MIN_QUERY_COUNT);
-    let mut widening = 1.0;
+    let mut widening = min_widening;
     loop {
         let counts = searches
             .iter()

@@ -71,6 +71,7 @@ fn plan_graph_with(
         rows: &RowSpace::new(fragments.map(Arc::new).collect()),
         shard_row_ranges: &Vec::from_iter(shards),
         base_segment: None,
+        replaced_segment: None,
         query_sample: None,
         task_row_count: None,
         parallelism: WORKER_COUNT,

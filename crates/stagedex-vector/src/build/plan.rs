@@ -71,6 +71,8 @@ pub struct Plan {
     pub refined_row_count: u64,
     pub base: Option<BaseModel>,
     pub query_sample: Option<FileRef>,
+    /// What sampled queries have taught the index that the new segments replace or extend.
+    pub inherited_widening: Option<f32>,
     /// An upper limit; duplicates and nulls give fewer partitions.
     pub partition_count: usize,
     /// A partition is trained from at least this many sampled rows, on average.
@@ -245,6 +247,7 @@ impl Plan {
                 .collect(),
             base,
             query_sample: request.query_sample.filter(|_| is_calibrated).cloned(),
+            inherited_widening: find_inherited_widening(request, dimension, *metric),
             partition_count: partition_count as usize,
             min_partition_sample_count: if requested_count.is_some() { 1 } else { 16 },
             group_count: group_count as usize,
@@ -381,6 +384,21 @@ pub fn find_dimension(schema: &Schema, column: &str) -> Result<usize> {
              with a schema that gives it the type vector[DIMENSION]"
         ))),
     }
+}
+
+/// A rebuild must not depend on the replaced index, so damaged metadata gives `None`.
+fn find_inherited_widening(
+    request: &PlanRequest<'_>,
+    dimension: usize,
+    metric: Metric,
+) -> Option<f32> {
+    let segment = request.replaced_segment.or(request.base_segment)?;
+    let metadata = SegmentMetadata::decode(segment).ok()?;
+    let is_comparable = (metadata.dimension, metadata.metric) == (dimension, metric);
+    metadata
+        .calibration
+        .get_widening()
+        .filter(|_| is_comparable)
 }
 
 fn find_base_model(

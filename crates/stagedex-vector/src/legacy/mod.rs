@@ -48,6 +48,7 @@ pub fn decode_metadata(segment: &Segment) -> Result<crate::SegmentMetadata> {
         marked_row_count: None,
         calibration: crate::Calibration {
             sampled_queries: None,
+            inherited_widening: None,
             target_recall: parameters.target_recall,
             scanned_fraction: calibration.scanned_fraction,
             shard_count: parameters.shard_count,

@@ -61,8 +61,8 @@ impl StoppingRule {
             row_fraction,
         );
         let get_held_out_fraction = |segment: &OpenSegment<'_>| {
-            let sampled = segment.metadata.calibration.sampled_queries;
-            get_calibrated_fraction(segment) / sampled.map_or(1.0, |it| it.widening)
+            let widening = segment.metadata.calibration.get_widening();
+            get_calibrated_fraction(segment) / widening.unwrap_or(1.0)
         };
         let min_fraction = segments
             .iter()

@@ -152,6 +152,7 @@ impl BuildOptions<'_> {
                 (0..self.shard_count).map(|it| get_start(it)..get_start(it + 1)),
             ),
             base_segment: self.base.map(|base| &base.segment),
+            replaced_segment: None,
             query_sample: None,
             task_row_count: self.task_row_count,
             parallelism: self.parallelism,

@@ -130,6 +130,7 @@ fn plan_work(case: Case) -> BuildWork {
             rows: &rows,
             shard_row_ranges: &shards,
             base_segment: None,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: case.task_row_count,
             parallelism: case.thread_count,
