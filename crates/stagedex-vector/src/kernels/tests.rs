@@ -454,7 +454,7 @@ fn tiles_give_the_scores_of_their_definition() {
             }
             assert!(scores[expected.len()..].iter().all(|it| it.is_infinite()));
             let bound = scores[expected.len() / 2];
-            kernels.scan_tiles(&queries, &tiles, bound, &mut rows);
+            kernels.scan_tiles(&queries, &tiles, bound, &[f32::MIN; 8], 0.0, &mut rows);
             for row in &rows {
                 let estimate = estimates[row.row_word as usize - 100];
                 assert_near(estimate, row.lower_bound + row.margin, 1e-3);

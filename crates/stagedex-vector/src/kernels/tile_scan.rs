@@ -278,14 +278,16 @@ define_kernel! {
 }
 
 define_kernel! {
-    /// Appends the selected records of `tiles` whose scores are at most `bound`.
-    fn scan_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], bound: f32, rows: &mut Vec<ScannedRow>) {
+    /// Appends the selected records of `tiles` whose scores are at most `bound`, or are below the one of
+    /// `limits` at their tag with `margin_share` of their margins added.
+    fn scan_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], bound: f32, limits: &[f32], margin_share: f32, rows: &mut Vec<ScannedRow>) {
         let record_bytes = queries.format.record_bytes;
         let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
         for (index, tile) in tiles.iter().enumerate() {
             prefetch_tiles(tiles, index, distance, record_bytes);
             let [scores, margins] = score_tile(simd, queries, tile);
-            let mut mask = tile.mask & !simd.compare_less(simd.splat(bound), scores);
+            let is_below_limit = simd.compare_less(simd.multiply_add(margins, simd.splat(margin_share), scores), simd.splat(limits[tile.tag as usize]));
+            let mut mask = tile.mask & (!simd.compare_less(simd.splat(bound), scores) | is_below_limit);
             if mask == 0 {
                 continue;
             }

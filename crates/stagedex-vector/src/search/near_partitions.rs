@@ -3,7 +3,7 @@
 //! The nearest rows of a query can all be chunks of one document. They are then found together, and say
 //! nothing about the documents that are still missing. The best rows of several partitions do.
 
-use super::pool::Candidate;
+use super::pool::{Candidate, ScanOrigin};
 use super::prepared_query::PreparedQuery;
 
 /// The number of independent finds that the stopping rule needs.
@@ -13,7 +13,7 @@ pub const NEAR_PARTITION_COUNT: usize = 16;
 const MAX_DISTANCE_RATIO: f32 = 1.5;
 /// A row counts as at least as far as its scan code's lower bound plus this share of the margin, so that
 /// few further rows are rescored.
-const MARGIN_SHARE: f32 = 0.5;
+pub const MARGIN_SHARE: f32 = 0.5;
 
 struct BestRow {
     partition: u32,
@@ -62,12 +62,20 @@ impl NearPartitions {
         candidate.lower_bound + MARGIN_SHARE * candidate.margin
     }
 
+    /// Returns the distance below which a row that is scanned at `origin` may be added.
+    #[inline]
+    pub fn get_limit(&self, origin: ScanOrigin) -> f32 {
+        let best = self
+            .rows
+            .iter()
+            .find(|it| origin.has_centroid(it.partition));
+        best.map_or(self.limit, |it| it.distance.min(self.limit))
+    }
+
     #[inline]
     pub fn may_admit(&self, candidate: &Candidate) -> bool {
         let distance = Self::get_min_distance(candidate);
-        let is_as_near =
-            |it: &BestRow| candidate.origin.has_centroid(it.partition) && it.distance <= distance;
-        distance < self.limit && !self.rows.iter().any(is_as_near)
+        distance < self.limit && distance < self.get_limit(candidate.origin)
     }
 
     #[inline]

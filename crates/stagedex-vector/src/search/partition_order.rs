@@ -119,8 +119,11 @@ impl<'a> PartitionOrder<'a> {
             self.compare_group(group.id() as usize, &mut scratch);
         }
         let count = length - self.partitions.len();
-        for candidates in &mut self.candidates {
-            candidates.retain(|it| !self.is_ordered[it.id() as usize]);
+        let counts = [count, count.div_ceil(FIRST_SCORE_RATIO)];
+        for (candidates, count) in self.candidates.iter_mut().zip(counts) {
+            if !self.partitions.is_empty() {
+                candidates.retain(|it| !self.is_ordered[it.id() as usize]);
+            }
             candidates.select_nth_unstable(count - 1);
             candidates[..count].sort_unstable();
         }
@@ -155,14 +158,16 @@ impl<'a> PartitionOrder<'a> {
         self.compared_group_count += 1;
         self.compared_count += partitions.len();
         let (radius, mut buffer) = (model.typical_squared_radius().sqrt(), Vec::new());
+        let [first_items, second_items] = &mut self.candidates;
+        first_items.reserve(partitions.len());
+        second_items.reserve(partitions.len());
         for (partition, &(mut distance)) in partitions.zip(distances) {
             if error > MAX_RELATIVE_ERROR * if query.is_dot { radius } else { distance } {
                 distance = query.compute_routing_distance(partition, &mut buffer);
             }
-            let scores = query.score_partition(partition, distance);
-            for (candidates, score) in self.candidates.iter_mut().zip(scores) {
-                candidates.push(Item::new(score, partition as u32));
-            }
+            let [first, second] = query.score_partition(partition, distance);
+            first_items.push(Item::new(first, partition as u32));
+            second_items.push(Item::new(second, partition as u32));
         }
     }
 }

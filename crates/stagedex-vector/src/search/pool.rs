@@ -21,7 +21,7 @@ const MIN_GROUP_LENGTH: usize = 2;
 
 /// The centroid of the list in which a row was scanned, and whether its leaf may be tight. They share a
 /// word, because a search can hold all rows of a dense append as candidates.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ScanOrigin(u32);
 
 impl ScanOrigin {
@@ -262,16 +262,22 @@ impl Pool {
     /// Returns whether the nearest rows are too few independent finds. A group is a leaf, or the tight
     /// leaves of a partition.
     fn has_few_groups(&self) -> bool {
-        let mut groups = Vec::from_iter(self.near_rows.iter().map(|it| {
-            let leaf = it
-                .candidate
-                .leaf
-                .filter(|_| !it.candidate.origin.is_tight());
-            leaf.ok_or(it.partition)
-        }));
-        groups.sort_unstable();
-        groups.dedup();
-        groups.len() < NEAR_PARTITION_COUNT
-            && MIN_GROUP_LENGTH * groups.len() <= self.near_rows.len()
+        let mut groups = Vec::with_capacity(NEAR_PARTITION_COUNT);
+        for NearRow {
+            candidate,
+            partition,
+            ..
+        } in &self.near_rows
+        {
+            let leaf = candidate.leaf.filter(|_| !candidate.origin.is_tight());
+            let group = leaf.ok_or(*partition);
+            if !groups.contains(&group) {
+                groups.push(group);
+            }
+            if groups.len() == NEAR_PARTITION_COUNT {
+                return false;
+            }
+        }
+        MIN_GROUP_LENGTH * groups.len() <= self.near_rows.len()
     }
 }

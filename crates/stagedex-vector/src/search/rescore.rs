@@ -70,21 +70,26 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
 
     /// Rescores `candidates` in order of their lower bounds, until the bound excludes the others.
     pub fn rescore_in_order(&mut self, candidates: &[Candidate]) -> Result<()> {
-        let mut order = Vec::from_iter(
-            candidates
-                .iter()
-                .zip(0..)
-                .map(|(it, index)| Item::new(it.lower_bound, index)),
-        );
-        order.sort_unstable();
-        self.rescore_candidates(&Vec::from_iter(
-            order.iter().map(|item| candidates[item.id() as usize]),
-        ))
+        // Those beyond the bound matter only to the near partitions, and the others rule out most of them.
+        let bound = self.pool.bound;
+        for is_within in [true, false] {
+            let mut order = Vec::with_capacity(candidates.len());
+            for (candidate, index) in candidates.iter().zip(0..) {
+                if (candidate.lower_bound <= bound) == is_within && self.pool.may_admit(candidate) {
+                    order.push(Item::new(candidate.lower_bound, index));
+                }
+            }
+            order.sort_unstable();
+            self.rescore_candidates(&Vec::from_iter(
+                order.iter().map(|item| candidates[item.id() as usize]),
+            ))?;
+        }
+        Ok(())
     }
 
     /// The lower bounds of `candidates` ascend.
     pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
-        let (mut batch, mut admitted) = (Vec::new(), Vec::new());
+        let (mut batch, mut admitted) = (Vec::with_capacity(LOADED_BATCH_LENGTH), Vec::new());
         loop {
             self.ranking.context.check_cancellation()?;
             let max_count = match self.is_reading {
@@ -95,11 +100,11 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
             let scan_bound = self.pool.get_scan_bound();
             batch.clear();
             while batch.len() < max_count
-                && let Some(&candidate) = candidates.split_off_first()
+                && let Some(candidate) = candidates.split_off_first()
                 && candidate.lower_bound <= scan_bound
             {
-                if self.pool.may_admit(&candidate) {
-                    batch.push(candidate);
+                if self.pool.may_admit(candidate) {
+                    batch.push(*candidate);
                 }
             }
             if batch.is_empty() {

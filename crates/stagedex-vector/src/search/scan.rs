@@ -7,6 +7,7 @@ use bytemuck::cast_slice;
 use stagedex_core::Result;
 
 use super::leaf_queue::{Leaf, LeafQueue, OpenList};
+use super::near_partitions::MARGIN_SHARE;
 use super::open_segment::ContentBatch;
 use super::pool::{Candidate, ScanOrigin};
 use super::request::SearchStatistics;
@@ -162,7 +163,7 @@ fn scan_ranges<'a>(
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<()> {
     let (bound, anchors, statistics) = (
-        rescorer.pool.get_scan_bound(),
+        rescorer.pool.bound,
         &mut rescorer.anchors,
         &mut rescorer.ranking.statistics,
     );
@@ -223,12 +224,20 @@ fn scan_ranges<'a>(
     statistics.scanned_row_count += row_count;
     statistics.scanned_bytes += record_count * record_bytes as u64;
 
+    let mut limits = Vec::with_capacity(leaves.len());
+    for leaves in leaves.chunk_by(|a, b| a.1 == b.1) {
+        let limit = rescorer.pool.near_partitions.get_limit(leaves[0].1);
+        limits.resize(limits.len() + leaves.len(), limit);
+    }
     let mut rows = Vec::with_capacity(tiles.len());
-    rescorer
-        .query
-        .model
-        .kernels
-        .scan_tiles(&anchors.get_row_queries(), &tiles, bound, &mut rows);
+    rescorer.query.model.kernels.scan_tiles(
+        &anchors.get_row_queries(),
+        &tiles,
+        bound,
+        &limits,
+        MARGIN_SHARE,
+        &mut rows,
+    );
 
     for (&((list, rows, _), start), content) in selected.iter().zip(&contents) {
         let segment = &rescorer.segments[list.segment as usize];
@@ -241,22 +250,23 @@ fn scan_ranges<'a>(
         }
     }
 
-    // A filter tests the rows of one segment together, perhaps with one read.
-    let get_segment = |row: &ScannedRow| leaves[row.tag as usize].0;
-    rows.sort_by_key(get_segment);
     let first_leaf = rescorer.pool.number_leaves(leaves.len());
+    let get_segment = |row: &ScannedRow| leaves[row.tag as usize].0;
+    let create_candidate = |row: &ScannedRow| Candidate {
+        lower_bound: row.lower_bound,
+        margin: row.margin,
+        segment: get_segment(row),
+        leaf: NonZero::new(first_leaf.wrapping_add(row.tag)),
+        origin: leaves[row.tag as usize].1,
+        row: row.row_word & !EXTRA_COPY_BIT,
+    };
+
+    // A filter tests the rows of one segment together, perhaps with one read.
+    rows.sort_by_key(get_segment);
     let mut candidates = Vec::with_capacity(rows.len());
     for rows in rows.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
         let segment = &rescorer.segments[get_segment(&rows[0]) as usize];
-        let found = rows.iter().map(|it| Candidate {
-            lower_bound: it.lower_bound,
-            margin: it.margin,
-            segment: get_segment(it),
-            leaf: NonZero::new(first_leaf.wrapping_add(it.tag)),
-            origin: leaves[it.tag as usize].1,
-            row: it.row_word & !EXTRA_COPY_BIT,
-        });
-        let found = found.filter(|it| rescorer.pool.may_admit(it));
+        let found = rows.iter().map(create_candidate);
         if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY
             && list_ranges[0].0.file.prefilter.is_none()
         {

@@ -3,7 +3,7 @@
 //! The sample depends only on the index and on earlier estimates, and its rows get the exact test, so
 //! prefilters change no estimate.
 
-use std::iter::StepBy;
+use std::iter::successors;
 use std::ops::Range;
 
 use stagedex_core::Result;
@@ -54,16 +54,21 @@ impl SelectedCount {
         segment: &OpenSegment<'_>,
         list: &List,
         rows: Range<u32>,
-    ) -> StepBy<Range<u32>> {
+    ) -> impl Iterator<Item = u32> + use<> {
         self.row_count += rows.len() as u64;
+        let mut first_row = rows.end;
         if self.expected_count.is_none() || segment.selects_all_rows() {
             self.selected_count += rows.len() as f32;
-            return (0..0).step_by(1);
+        } else {
+            // The offset differs between lists, so that short ones are sampled in proportion.
+            let offset = (list.centroid + segment.index as u32).wrapping_mul(0x9E37_79B9) >> 8;
+            let skipped_count = offset.wrapping_sub(rows.start) & (self.stride - 1);
+            first_row = rows.start.saturating_add(skipped_count);
         }
-        // The offset differs between lists, so that short ones are sampled in proportion.
-        let offset = (list.centroid + segment.index as u32).wrapping_mul(0x9E37_79B9) >> 8;
-        let skipped_count = offset.wrapping_sub(rows.start) & (self.stride - 1);
-        (rows.start.saturating_add(skipped_count)..rows.end).step_by(self.stride as usize)
+        // `step_by` would divide, once for each leaf.
+        let stride = self.stride;
+        successors(Some(first_row), move |row| row.checked_add(stride))
+            .take_while(move |&row| row < rows.end)
     }
 
     /// Adds rows that a prefilter has rejected.
