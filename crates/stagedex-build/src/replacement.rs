@@ -135,7 +135,7 @@ impl ReplacingImport {
         let is_planned = |index: &Index| logged.list_jobs().any(|job| job.plan.spec == index.spec);
         let mut plans = Vec::new();
         for Index { spec, .. } in latest.indexes.iter().filter(|index| !is_planned(index)) {
-            let model = ModelInputs::from_query_samples(spec, view.query_samples);
+            let model = ModelInputs::from_query_samples(spec, latest, view.query_samples);
             plans.extend(planner.plan_segments(spec, &shards, model)?);
         }
         if !plans.is_empty() && logged.list_index_jobs().next().is_none() {

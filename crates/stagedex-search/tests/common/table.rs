@@ -245,6 +245,7 @@ impl TestTable {
             rows,
             shard_row_ranges,
             base_segment,
+            replaced_segment: None,
             query_sample: None,
             task_row_count: self.task_row_count,
             parallelism: self.parallelism,
