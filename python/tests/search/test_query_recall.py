@@ -65,27 +65,29 @@ def test_rebuild_keeps_the_widening_until_enough_queries_show_that_it_is_needles
     table = node.create_table(create_rows(vectors), INDEX)
 
     def rebuild_after_queries(queries):
-        """Returns the reported recall, and the rows that a search then scans. A restart drops the sample."""
+        """Returns the rows that a search then scans. A restart drops the sample."""
         node.restart()
         node.wait_until_ready()
         for query in queries:
             search_keys(node, query)
-        recall = rebuild_index(table)["measured_query_recall"]
+        if len(queries) == 0:
+            assert rebuild_index(table)["measured_query_recall"] is None
+        else:
+            # The leader collects no sample from a node whose restart it has not seen yet.
+            wait_for("a sampled build", lambda: rebuild_index(table)["measured_query_recall"])
         counts = []
         for query in vectors[:20]:
             response = node.send_query(vector=query.tolist(), consistency="strong", profile=True)
             steps = response.require_success()["profile"]["steps"]
             counts.append(sum(step.get("scanned_row_count") or 0 for step in steps))
-        return recall, np.median(counts)
+        return np.median(counts)
 
-    _, plain_count = rebuild_after_queries([])
-    _, widened_count = rebuild_after_queries(draw_vectors(200, 3))
+    plain_count = rebuild_after_queries([])
+    widened_count = rebuild_after_queries(draw_vectors(200, 3))
     assert widened_count > 1.5 * plain_count
     for queries in [[], [], vectors[:3]]:
-        recall, count = rebuild_after_queries(queries)
-        assert (recall is None) == (len(queries) == 0)
-        assert count > 0.8 * widened_count
-    assert rebuild_after_queries(vectors[:200])[1] < 1.25 * plain_count
+        assert rebuild_after_queries(queries) > 0.8 * widened_count
+    assert rebuild_after_queries(vectors[:200]) < 1.25 * plain_count
 
 
 def test_sampled_query_reaches_the_store_only_until_cleanup(testbed):

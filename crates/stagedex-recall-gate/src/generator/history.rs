@@ -99,7 +99,7 @@ impl Deletion {
             Self::Random(share),
             Self::Groups(share),
             Self::Region(share),
-            Self::Appended(share / 20.0),
+            Self::Appended(share.powi(3) / 20.0),
         ])
     }
 

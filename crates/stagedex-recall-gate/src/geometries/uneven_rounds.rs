@@ -36,7 +36,7 @@ fn draw_documents(sampler: &Sampler, row_count: usize, median_length: f32) -> Ve
 }
 
 /// The appended rows and the queries share an offset, as the texts of one language do. A filter excludes
-/// those rows, or nearly all are deleted.
+/// all or nearly all of those rows, or nearly all are deleted.
 fn generate_appended_source(sampler: &Sampler) -> Dataset {
     let draw = |count| draw_offsets(sampler, count, 64, 0.5);
     let (centers, offset) = (draw(300), normalize_rows(draw(1)) * 1.5);
@@ -44,7 +44,9 @@ fn generate_appended_source(sampler: &Sampler) -> Dataset {
     let built_count = sampler.scale_count(600_000);
     let mut dataset = Dataset::new(draw_rows(built_count))
         .with_appended_minority(sampler, 150_000, &|count| draw_rows(count) + &offset)
-        .with_custom_filter(|row| row < built_count);
+        .with_custom_filter(|row| row < built_count)
+        .with_custom_filter(|row| row < built_count || row % 10_000 == 3)
+        .with_custom_filter(|row| row < built_count || row % 3000 == 1);
     let is_live = |row| row < built_count || row % 10_000 == 0;
     dataset.selections.push(Selection {
         name: "delete_source".into(),

@@ -5,6 +5,7 @@
 //! records, [`refine`] reads the 8-bit codes of the best, and [`ranking`] orders the hits.
 
 mod anchors;
+mod appended_rows;
 mod band_model;
 pub mod code_filter;
 pub mod copies;

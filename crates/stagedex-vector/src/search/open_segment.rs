@@ -96,6 +96,12 @@ impl<'a> OpenSegment<'a> {
         }))
     }
 
+    /// Returns whether the segment was written after the build that trained its model.
+    #[inline]
+    pub fn is_appended(&self) -> bool {
+        self.metadata.marked_row_count.is_none()
+    }
+
     /// Returns whether there is neither a filter nor a deleted row.
     #[inline]
     pub fn selects_all_rows(&self) -> bool {

@@ -259,6 +259,13 @@ impl Pool {
         share.max(self.near_partitions.measure_share(first_round))
     }
 
+    /// Returns the segment and the partition of each row that [`Self::measure_recent_share`] last counted.
+    pub fn iterate_near_rows(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.near_rows
+            .iter()
+            .map(|it| (it.candidate.segment, it.partition))
+    }
+
     /// Returns whether the nearest rows are too few independent finds. A group is a leaf, or the tight
     /// leaves of a partition.
     fn has_few_groups(&self) -> bool {

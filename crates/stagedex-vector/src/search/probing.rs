@@ -9,11 +9,12 @@ use stagedex_core::Result;
 use stagedex_index::get_file_key;
 
 use super::anchors::Anchors;
+use super::appended_rows::{needs_wider_search, probe_appended_rows};
 use super::leaf_queue::LeafQueue;
 use super::near_partitions::NearPartitions;
 use super::open_segment::OpenSegment;
 use super::partition_order::PartitionOrder;
-use super::pool::Pool;
+use super::pool::{Candidate, Pool};
 use super::prepared_query::PreparedQuery;
 use super::query_vector::MAX_PRECISE_DISTANCE;
 use super::ranking::Ranking;
@@ -262,6 +263,10 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 && self.finish_round(0, fraction / usual_fraction)
                 && 1.01 * fraction >= widening * min_fraction
             {
+                if needs_wider_search(self.queue.scanned_rows.get_appended_share(), &self.rescorer)
+                {
+                    probe_appended_rows(&mut self.order, self.probe_count, &mut self.rescorer)?;
+                }
                 return self.probe_outliers(fraction * leaf_count);
             }
             fraction *= SQRT_2;
@@ -381,7 +386,16 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 batch.extend(indexes.map(|it| rows[it]));
             }
             self.rescorer.rescore_candidates(&batch)?;
-            if end == rows.len() || self.finish_round(first_round, count / min_count) {
+            if end == rows.len() {
+                return Ok(true);
+            }
+            if self.finish_round(first_round, count / min_count) {
+                let (segments, row_count) = (self.rescorer.segments, rows.len());
+                let is_appended = |it: &Candidate| segments[it.segment as usize].is_appended();
+                let appended = Vec::from_iter(rows.into_iter().filter(is_appended));
+                if needs_wider_search(appended.len() as f32 / row_count as f32, &self.rescorer) {
+                    self.rescorer.rescore_candidates(&appended)?;
+                }
                 return Ok(true);
             }
             (start, count) = (end, count * SQRT_2);

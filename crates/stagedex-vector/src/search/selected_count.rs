@@ -27,6 +27,8 @@ pub struct SelectedCount {
     samples: Vec<(u32, u32)>,
     row_count: u64,
     selected_count: f32,
+    /// Those of the selected rows that are in appended segments.
+    appended_count: f32,
     /// The rows of lists that their radius excluded. They count like the other rows.
     pruned_count: u64,
     /// The estimate at the end of the last round.
@@ -58,7 +60,7 @@ impl SelectedCount {
         self.row_count += rows.len() as u64;
         let mut first_row = rows.end;
         if self.expected_count.is_none() || segment.selects_all_rows() {
-            self.selected_count += rows.len() as f32;
+            self.add_selected_rows(segment, rows.len() as f32);
         } else {
             // The offset differs between lists, so that short ones are sampled in proportion.
             let offset = (list.centroid + segment.index as u32).wrapping_mul(0x9E37_79B9) >> 8;
@@ -69,6 +71,14 @@ impl SelectedCount {
         let stride = self.stride;
         successors(Some(first_row), move |row| row.checked_add(stride))
             .take_while(move |&row| row < rows.end)
+    }
+
+    #[inline]
+    fn add_selected_rows(&mut self, segment: &OpenSegment<'_>, count: f32) {
+        self.selected_count += count;
+        if segment.is_appended() {
+            self.appended_count += count;
+        }
     }
 
     /// Adds rows that a prefilter has rejected.
@@ -89,13 +99,14 @@ impl SelectedCount {
     /// Tests the new samples.
     pub fn update_estimate(&mut self, segments: &[OpenSegment<'_>]) -> Result<()> {
         self.samples.sort_by_key(|&(segment, _)| segment);
-        for samples in self.samples.chunk_by(|a, b| a.0 == b.0) {
+        let samples = std::mem::take(&mut self.samples);
+        for samples in samples.chunk_by(|a, b| a.0 == b.0) {
             let segment = &segments[samples[0].0 as usize];
             segment.context.check_cancellation()?;
             let addresses = segment.select_rows(samples.iter().map(|it| it.1))?;
-            self.selected_count += addresses.iter().flatten().count() as f32 * self.stride as f32;
+            let count = addresses.iter().flatten().count() as f32;
+            self.add_selected_rows(segment, count * self.stride as f32);
         }
-        self.samples.clear();
         if let Some(count) = self.expected_count {
             self.set_expected_count(self.selected_count.max(count / 2.0));
         }
@@ -104,6 +115,10 @@ impl SelectedCount {
 
     pub fn get_estimate(&self) -> f32 {
         self.selected_count * (1.0 + self.pruned_count as f32 / self.row_count.max(1) as f32)
+    }
+
+    pub fn get_appended_share(&self) -> f32 {
+        self.appended_count / self.selected_count.max(1.0)
     }
 
     /// Returns whether the rows since the last round are enough for another.
