@@ -27,4 +27,4 @@ Families of 20 rows, and 128 queries drawn like the families' centers. One build
 
 In all 14 cases the reported figure was 0.002 to 0.021 below the real one. Queries drawn like the rows caused no widening under any metric.
 
-**Open.** A rebuild without a sample does not inherit the previous widening. Filters and limits of the sampled queries are ignored. Nothing above 300,000 rows was scored.
+**Limits.** A rebuild without a sample [inherits the previous widening](bugs/n4-rebuild-forgets-sampled-queries.md). Filters and limits of the sampled queries are ignored. Nothing above 300,000 rows was scored.

@@ -1,0 +1,23 @@
+# A100: Recall is 0.36 to 0.94 under filters, after appends and deletes, and on chunked documents
+
+Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the same tables.
+
+**Symptom.** Queries like an appended source whose filter excludes it, filters on appended topics or on long documents, near-duplicates under a filter, and unfiltered queries on 2 million chunks all miss hits. Up to a fifth of the queries get none.
+
+**Cause.** The search ended when its last rounds had found nothing. But rounds counted leaves and partitions, selected or not; partitions were ordered without their radius, so those of one document came last; and the 60 rows that the rule follows could be one document.
+
+**Fix.** [Fair rounds](../vector-fair-rounds.md). It changes only the search, so existing indexes are fixed as they are.
+
+| Reproduction | Before | After |
+| --- | --- | --- |
+| A filter that excludes an appended source | 0.44 | 0.985 |
+| That source deleted | 0.81 to 0.88 | 0.987 |
+| A date range of appended topics | 0.85 to 0.89 | 0.983 |
+| One appended topic | 0.90 to 0.92 | 0.994 |
+| 2 million chunks, no filter | 0.92 | 0.988 |
+| Tenants with long documents; with a projection | 0.82; 0.93 | 0.985; 0.978 |
+| Near-duplicate groups | 0.90 to 0.94 | 0.986 to 0.992 |
+
+**Test.** The gate's cases in `geometries/uneven_rounds.rs`, and the generator's seeds 8 and 17. The gate now judges each filter by itself (N3), and fails a case in which 1% of the queries have no true hit.
+
+**Cost.** Ordinary data reads as many bytes as before; [the journal](../vector-fair-rounds.md#cost) has the times. The 2 million chunks read 30 MB a query instead of 7.8, and 42 in 0.4.0.
