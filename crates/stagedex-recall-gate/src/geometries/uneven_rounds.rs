@@ -82,7 +82,7 @@ fn generate_tenants(sampler: &Sampler) -> Dataset {
     let queries = sampler.choose_rows(&centers, sampler.query_count);
     Dataset::new(select_rows(&centers, documents.iter().copied()) + draw(documents.len()) * 0.25)
         .with_queries("ordinary", queries + draw(sampler.query_count) * 0.25)
-        .with_custom_filter(|row| row < long_count && documents[row] % 4 == 0)
+        .with_custom_filter(|row| row < long_count && documents[row].is_multiple_of(4))
         .with_custom_filter(|row| row < long_count)
 }
 
