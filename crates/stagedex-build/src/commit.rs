@@ -16,7 +16,7 @@ use crate::driver::Driver;
 use crate::final_files::CHECK_VALIDITY;
 use crate::import::MAX_INDEX_ROUND_COUNT;
 use crate::measurements::encode_commit_summary;
-use crate::resolution::KeptRows;
+use crate::resolved_rows::KeptRows;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::Term;

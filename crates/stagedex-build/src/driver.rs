@@ -17,7 +17,7 @@ use crate::coverage::ExpectedChecksums;
 use crate::final_files::FinalFiles;
 use crate::log::BuildLog;
 use crate::query_sample::{QuerySamples, store_query_samples};
-use crate::resolution::find_resolved_version;
+use crate::resolved_rows::find_resolved_version;
 use crate::retry::retry_until_available;
 use crate::scheduler::{BuildKey, NewBuild, Scheduler};
 use crate::term::{OpenBuild, Term};

@@ -33,7 +33,6 @@ use crate::resolved_rows::{
     Decisions, collect_filtered_rows, collect_greater_rows, collect_written_rows,
     decode_history_end, decode_outputs,
 };
-pub(crate) use crate::resolved_rows::{KeptRows, find_resolved_version};
 use crate::{FieldPath, JobPlan, RowSet};
 
 const MAX_HISTORY_TASK_COUNT: u64 = 256;

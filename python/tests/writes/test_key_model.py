@@ -110,7 +110,7 @@ class Scenario:
             send_write, lambda: apply_rows(rows, if_greater), columns != self.added_columns
         )
 
-    def run_writes(self):
+    def run_writes(self, on_write):
         writes = [self.create_write() for _ in range(self.generator.choice([1, 1, 8]))]
         results = list(zip(run_concurrently(lambda it: it.send(), writes), writes, strict=True))
         assert all(result or write.omits_columns for result, write in results)
@@ -120,9 +120,10 @@ class Scenario:
         for result, write in results:
             assert result["row_count"] == write.apply()
             self.counts["grouped"] += result["sequence"] > 0
+            on_write()
         self.assert_rows(self.model.rows)
 
-    def run_step(self, is_staged=False):
+    def run_step(self, is_staged=False, on_write=lambda: None):
         choice = self.generator.random()
         if choice < 0.06 and len(self.added_columns) < 2:
             self.added_columns = [*self.added_columns, f"added{next(self.serials)}"]
@@ -134,7 +135,7 @@ class Scenario:
             self.table.restore(version)
             self.model.restore_rows(rows)
         else:
-            self.run_writes()
+            self.run_writes(on_write)
 
     def assert_rows(self, expected_rows, build_id=None):
         names = ["id", "revision", "tag", "color", *self.added_columns]
@@ -182,9 +183,14 @@ class Scenario:
         options = {"since_version": since_version, "publish": "manual" if is_staged else "auto"}
         job = self.table.import_parquet(source, mode="replace", if_greater=if_greater, **options)
         status, allowed_errors = self.wait_for_end(job), self.list_allowed_errors(if_greater)
+
+        def allow_errors():
+            """A staged import may resolve any version, and so fail for a row that is deleted later."""
+            allowed_errors.extend(self.list_allowed_errors(if_greater))
+
         for _ in range(2 if status["state"] == "staged" else 0):
-            self.run_step(is_staged=True)
-            allowed_errors += self.list_allowed_errors(if_greater)
+            self.run_step(is_staged=True, on_write=allow_errors)
+            allow_errors()
             if not allowed_errors and generator.random() < 0.5:
                 self.assert_rows(model.resolve_export(if_greater), job.build_id)
         if status["state"] == "staged":
