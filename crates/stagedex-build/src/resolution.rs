@@ -30,7 +30,7 @@ use crate::resolution_tasks::{
     extend_columns,
 };
 use crate::resolved_rows::{
-    Decisions, collect_filtered_rows, collect_greater_rows, collect_written_rows,
+    Decisions, KeptRows, collect_filtered_rows, collect_greater_rows, collect_written_rows,
     decode_history_end, decode_outputs,
 };
 use crate::{FieldPath, JobPlan, RowSet};
