@@ -1,5 +1,6 @@
 //! The start-up check that the store's conditional writes are atomic, and that it lists and deletes.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -66,6 +67,37 @@ impl Store {
         Err(Error::invalid_input(format!(
             "the store did not {operation} the objects that were just written to {directory:?}"
         )))
+    }
+
+    /// Finds out whether any endpoint applies a write with `If-Match` to a missing key, as MinIO of
+    /// January 2025 does. [`Self::updates_missing_keys`] then has the result.
+    pub async fn probe_updates_of_missing_keys(&self) -> Result<()> {
+        let probe_id = self.environment().generate_random();
+        let path = &format!("{RESERVED_DIRECTORY}/probe/{probe_id:016x}-missing");
+        let probes = (0..self.count_endpoints()).map(|index| async move {
+            let location = self.locate_on(index, path)?;
+            let WriteOutcome::Applied(version) =
+                (self.write_conditionally(&location, Payload::encode(&()), None)).await?
+            else {
+                return Err(Error::unavailable(format!("cannot create {path}")));
+            };
+            let delete = || self.delete_on(index, vec![location.key.clone()]);
+            delete().await.map_err(|failure| failure.error)?;
+            let update = self.write_conditionally(&location, Payload::encode(&()), Some(&version));
+            match update.await? {
+                WriteOutcome::Refused => Ok(false),
+                WriteOutcome::Unknown(error) => Err(error),
+                WriteOutcome::Applied(_) => delete().await.map(|()| true).map_err(|it| it.error),
+            }
+        });
+        let is_applied = try_join_all(probes).await?.contains(&true);
+        (self.shared.updates_missing_keys).store(is_applied, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Whether a delayed update may bring back a record that was lost. False until it is probed.
+    pub fn updates_missing_keys(&self) -> bool {
+        self.shared.updates_missing_keys.load(Ordering::Relaxed)
     }
 
     /// Returns the versions that the winners wrote.

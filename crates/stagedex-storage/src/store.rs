@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub record_refusal: Box<dyn Fn() + Send + Sync>,
     /// See [`Store::confirm_access`].
     pub is_access_confirmed: AtomicBool,
+    /// See [`Store::probe_updates_of_missing_keys`].
+    pub updates_missing_keys: AtomicBool,
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
@@ -121,6 +123,7 @@ impl Store {
             endpoints: clients.endpoints,
             record_refusal: clients.record_refusal,
             is_access_confirmed: AtomicBool::new(false),
+            updates_missing_keys: AtomicBool::new(false),
             prefix,
             environment,
             counters_by_label: Mutex::new([(String::new(), counters.clone())].into()),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::vec::IntoIter;
 
+use futures::future::try_join;
 use futures::stream::{Buffered, Iter, TryCollect};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -192,10 +193,39 @@ impl MetadataStore {
         Ok(())
     }
 
+    /// Fails if the head lacks the commit of the table's [`super::Watermark`].
     pub async fn read_head_or_placeholder(
         &self,
         previous: Option<&StoredHead>,
     ) -> Result<StoredHead> {
+        let read_watermark = || Box::pin(self.read_watermark());
+        let (stored, known) = if previous.is_some_and(|it| it.head.has_watermark) {
+            try_join(self.read_stored_head(previous), read_watermark()).await?
+        } else {
+            let stored = self.read_stored_head(previous).await?;
+            if !stored.head.has_watermark {
+                return Ok(stored);
+            }
+            (stored, read_watermark().await?)
+        };
+        let is_admitted = |stored: &StoredHead| {
+            stored.head.is_unwritten()
+                || known
+                    .watermark
+                    .is_none_or(|it| it.admits_head(&stored.head))
+        };
+        if is_admitted(&stored) {
+            return Ok(stored);
+        }
+        // A commit may have followed the first read.
+        let stored = self.read_stored_head(Some(&stored)).await?;
+        if !is_admitted(&stored) {
+            return Err(self.create_watermark_error());
+        }
+        Ok(stored)
+    }
+
+    async fn read_stored_head(&self, previous: Option<&StoredHead>) -> Result<StoredHead> {
         let path = self.layout.get_head_path();
         let record = match previous.and_then(|head| Some((head, head.version.as_ref()?))) {
             None => self.store.read_confirmed_payload(&path).await?,

@@ -14,6 +14,7 @@ mod metadata;
 mod placeholder;
 mod unbound_objects;
 mod value_ranges;
+mod watermark;
 
 pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
 pub(crate) use checkpoint::{Checkpoint, list_obsolete_checkpoints};
@@ -27,3 +28,4 @@ pub(crate) use metadata::{
     list_head_paths, list_table_names, map_concurrently, read_listed_head,
 };
 pub(crate) use placeholder::Placeholder;
+pub(crate) use watermark::{StoredWatermark, Watermark};

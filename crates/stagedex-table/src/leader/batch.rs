@@ -94,6 +94,7 @@ impl<'a> Batch<'a> {
     ) -> Result<Self> {
         let mut head = previous.stored.head.create_successor();
         head.fence(context.epoch, context.leader_id, context.settings.pin_ttl)?;
+        head.has_watermark = context.store.updates_missing_keys();
         Ok(Self {
             context,
             previous,

@@ -23,7 +23,9 @@ use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::cleanup::OUTCOME_RETENTION;
 use super::reservation::Reservation;
 use super::{LeaderContext, LeaderEvent, TableState};
-use crate::format::{Archive, MetadataStore, Placeholder, StoredHead, StoredManifest};
+use crate::format::{
+    Archive, MetadataStore, Placeholder, StoredHead, StoredManifest, StoredWatermark,
+};
 use crate::{
     ArchivedOutcomes, CommitRequest, CommitResponse, Head, TableCommand, TableResponse,
     TransactionId,
@@ -95,6 +97,7 @@ pub(super) struct Committer {
     /// Shares `snapshot`, once this leader has fenced it.
     snapshot_sender: watch::Sender<Option<Snapshot>>,
     archived: ArchivedOutcomes,
+    watermark: StoredWatermark,
     queue: VecDeque<Pending>,
     reservation: Reservation,
     /// Held during each batch, and by a repair that has lost a race against one.
@@ -115,6 +118,7 @@ impl Committer {
             },
             snapshot_sender: watch::Sender::default(),
             archived: ArchivedOutcomes::default(),
+            watermark: StoredWatermark::default(),
             queue: VecDeque::new(),
             reservation: Reservation::default(),
             swap_lock: Arc::default(),
@@ -137,7 +141,7 @@ impl Committer {
             let holder = reservation.map(|(holder, _)| holder);
             if !self.queue.iter().all(|pending| pending.is_blocked(holder)) {
                 let _guard = self.swap_lock.clone().lock_owned().await;
-                let result = self.decide_batch(holder).await;
+                let result = self.confirm_batch(holder).await;
                 self.send_replies(result);
                 continue;
             }
@@ -150,6 +154,16 @@ impl Committer {
                 pending => self.queue.extend(pending.flatten()),
             }
         }
+    }
+
+    /// Like [`Self::decide_batch`], but returns only once no older head can hide a commit.
+    async fn confirm_batch(&mut self, holder: Option<TransactionId>) -> Result<Decisions> {
+        let decisions = self.decide_batch(holder).await?;
+        let head = &self.snapshot.stored.head;
+        if head.has_watermark {
+            (self.metadata.advance_watermark(head, &mut self.watermark)).await?;
+        }
+        Ok(decisions)
     }
 
     async fn decide_batch(&mut self, holder: Option<TransactionId>) -> Result<Decisions> {
@@ -379,7 +393,12 @@ impl Committer {
         let checkpoints = self.metadata.list_checkpoints().await?;
         if !store.has_objects(&layout.get_prefix()).await? {
             // They are of a table whose objects an operator has deleted.
-            let paths = Vec::from_iter(checkpoints.into_iter().map(|it| it.object.path));
+            let mut paths = Vec::from_iter(checkpoints.into_iter().map(|it| it.object.path));
+            paths.extend(
+                store
+                    .updates_missing_keys()
+                    .then(|| self.metadata.get_watermark_path()),
+            );
             return store.delete(&paths).await;
         }
         let cause = format!(

@@ -104,6 +104,10 @@ pub struct Head {
     /// is retained or has an outcome. An older node may drop it, and repeats then get their first result.
     #[serde(default)]
     pub restores: Vec<crate::RestoreRecord>,
+    /// Whether the leader's store updates missing keys, so that a reader must compare this head with
+    /// the table's watermark. An older node may drop it, and the next leader's swap sets it again.
+    #[serde(default)]
+    pub has_watermark: bool,
 }
 
 impl Head {

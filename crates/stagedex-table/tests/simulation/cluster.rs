@@ -11,6 +11,7 @@ use stagedex_core::{
     Segment, codec,
 };
 use stagedex_simulation::{self as simulation, Network, Node, Simulation, SimulationHandle};
+use stagedex_storage::Store;
 use stagedex_table::*;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -168,11 +169,17 @@ impl Cluster {
 
     /// Starts the leader of the next epoch and routes requests to it. The old one keeps running.
     pub fn start_leader(&self, settings: Settings) -> Coordinator {
+        let epoch = self.coordinators.lock().len() + 1;
+        let node = self.simulation.add_node(&format!("leader-{epoch}"));
+        self.start_leader_on(node.clone(), node.store(), settings)
+    }
+
+    /// Like [`Self::start_leader`], with a `store` of `node`.
+    pub fn start_leader_on(&self, node: Node, store: Store, settings: Settings) -> Coordinator {
         let mut coordinators = self.coordinators.lock();
         let epoch = coordinators.len() as u64 + 1;
-        let node = self.simulation.add_node(&format!("leader-{epoch}"));
         let (leader, events) = Leader::with_hooks(
-            node.store(),
+            store,
             epoch,
             settings,
             Box::new(check_index),

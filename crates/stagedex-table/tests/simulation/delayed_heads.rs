@@ -166,3 +166,100 @@ fn reader_refuses_an_older_head_than_it_has_seen() {
         assert_eq!(count_rows(&reader).await.unwrap(), 2);
     });
 }
+
+/// Starts a leader that has found that the store applies `If-Match` to a missing key.
+async fn start_leader_on_minio(cluster: &Cluster) -> Coordinator {
+    let objects = cluster.simulation.object_store();
+    objects.set_accepts_update_of_missing_key(true);
+    let node = cluster.simulation.add_node("leader");
+    let store = node.store();
+    store.probe_updates_of_missing_keys().await.unwrap();
+    cluster.start_leader_on(node, store, create_settings())
+}
+
+#[test]
+fn late_swap_on_minio_hides_no_commit() {
+    for lost_count in [1, 4] {
+        run_scenario(async |cluster| {
+            start_leader_on_minio(&cluster).await;
+            cluster.append_keys(0..1).await;
+            let objects = cluster.simulation.object_store();
+            let swap = objects.add_rule(Fault::HoldRequest, is_head_swap);
+            cluster.open_transaction(Operation::Append).await;
+            // Its head is the one that comes back, with the same ETag.
+            let idle_reader = cluster.start_reader().1;
+            assert_eq!(count_rows(&idle_reader).await.unwrap(), 1);
+            cluster.append_keys(1..1 + lost_count).await;
+            let (paths, latest) = (cluster.list_paths(), cluster.get_head().latest.unwrap());
+
+            lose_head(&cluster, false).await;
+            swap.release();
+            cluster.simulation.sleep(SECOND).await;
+            assert_ne!(cluster.get_head().latest, Some(latest));
+            let coordinator = start_leader_on_minio(&cluster).await;
+            let expected = create_damage_kind(&cluster);
+            for reader in [idle_reader, cluster.start_reader().1] {
+                assert_eq!(get_error_kind(count_rows(&reader).await), expected);
+            }
+            assert_eq!(get_error_kind(cluster.try_append("new").await), expected);
+            let pass = coordinator.spawn_cleanup(false).await.unwrap();
+            assert_eq!(get_error_kind(pass), expected);
+            assert_eq!(cluster.list_paths(), paths);
+
+            let report = cluster.repair_table(None).await;
+            assert!(report.version > Some(latest.id.number));
+            cluster.check_recovery(1 + lost_count).await;
+        });
+    }
+}
+
+#[test]
+fn replaced_leader_acknowledges_no_commit_on_a_lost_head_on_minio() {
+    run_scenario(async |cluster| {
+        let old_leader = start_leader_on_minio(&cluster).await.leader;
+        let request = cluster.prepare_append(7).await;
+        start_leader_on_minio(&cluster).await;
+        cluster.append_keys(0..1).await;
+
+        lose_head(&cluster, false).await;
+        let (table, command) = (TABLE.into(), TableCommand::Commit(request));
+        let expected = create_damage_kind(&cluster);
+        let result = old_leader.handle_request(TableRequest { table, command });
+        assert_eq!(get_error_kind(result.await), expected);
+        assert_eq!(
+            get_error_kind(count_rows(&cluster.start_reader().1).await),
+            expected
+        );
+        let candidates = cluster.plan_repair().await.candidates;
+        let committed = candidates.iter().find(|it| it.is_committed).unwrap();
+        cluster.repair_table(Some(committed.manifest)).await;
+        cluster.check_recovery(1).await;
+    });
+}
+
+#[test]
+fn damaged_watermark_is_replaced_and_other_stores_have_none() {
+    run_scenario(async |cluster| {
+        let objects = cluster.simulation.object_store();
+        let path = cluster.layout.get_checkpoint_prefix() + "/watermark";
+        let node = cluster.simulation.add_node("leader");
+        let store = node.store();
+        store.probe_updates_of_missing_keys().await.unwrap();
+        cluster.start_leader_on(node, store, create_settings());
+        cluster.append_keys(0..1).await;
+        assert!(!cluster.has_object(&path));
+
+        start_leader_on_minio(&cluster).await;
+        cluster.append_keys(1..2).await;
+        assert!(objects.corrupt_object(&path));
+        assert_eq!(count_rows(&cluster.start_reader().1).await.unwrap(), 2);
+        start_leader_on_minio(&cluster).await;
+        cluster.append_keys(2..3).await;
+        cluster
+            .simulation
+            .store()
+            .read_payload(&path)
+            .await
+            .unwrap();
+    });
+}

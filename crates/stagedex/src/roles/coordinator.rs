@@ -55,6 +55,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
     let open = async {
         let store = args.store.open_store().await?;
         retry_during_outage(|| store.probe_conditional_writes()).await?;
+        retry_during_outage(|| store.probe_updates_of_missing_keys()).await?;
         store.confirm_access();
         anyhow::Ok(store)
     };

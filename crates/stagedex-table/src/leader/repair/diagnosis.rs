@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stagedex_core::{Error, Result};
 
 use crate::Head;
-use crate::format::{Archive, Checkpoint, StoredHead, is_damage, read_listed_head};
+use crate::format::{Archive, Checkpoint, StoredHead, Watermark, is_damage, read_listed_head};
 use crate::leader::TableHandle;
 
 /// How [`Diagnosis::base`] relates to the table's last head.
@@ -31,8 +31,10 @@ pub(super) struct Diagnosis {
     /// The whole archive of `base`, from the store or from the leader's memory.
     pub archive: Option<Arc<Archive>>,
     pub archive_error: Option<Error>,
-    /// The highest sequence number of `base` and of all checkpoints.
+    /// The highest sequence number of `base`, of all checkpoints and of `watermark`.
     pub max_sequence: u64,
+    /// Read only if `base` is not current.
+    pub watermark: Option<Watermark>,
 }
 
 impl Diagnosis {
@@ -74,8 +76,11 @@ pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
         }
         Err(error) => Some(error),
     };
-    let mut max_sequence = head.sequence;
+    let (mut max_sequence, mut watermark) = (head.sequence, None);
     if base_kind != BaseKind::Current {
+        if store.updates_missing_keys() {
+            watermark = metadata.read_watermark().await?.watermark;
+        }
         let objects = store
             .list_confirmed(&metadata.layout.get_checkpoint_prefix())
             .await?;
@@ -124,6 +129,7 @@ pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
         head_error,
         archive,
         archive_error,
-        max_sequence,
+        max_sequence: max_sequence.max(watermark.map_or(0, |it| it.sequence)),
+        watermark,
     })
 }

@@ -47,6 +47,7 @@ pub(super) async fn plan_repair(
     } = planner;
     let context = &table.context;
     head.fence(context.epoch, context.leader_id, context.settings.pin_ttl)?;
+    head.has_watermark = context.store.updates_missing_keys();
     head.repair_id = Some(ObjectId {
         sequence: head.sequence,
         ..objects.generate_id()
@@ -84,7 +85,8 @@ impl<'a> Planner<'a> {
                 .iter()
                 .flat_map(|it| it.iterate_versions(base)),
         )
-        .chain(&base.recent_versions);
+        .chain(&base.recent_versions)
+        .chain(diagnosis.watermark.iter().flat_map(|it| &it.latest));
         let records = BTreeMap::from_iter(records.map(|record| (record.id.serial(), *record)));
         let committed = (proven
             .iter()
@@ -173,6 +175,7 @@ impl<'a> Planner<'a> {
         if let BaseKind::Outdated { current_serial } = self.diagnosis.base_kind {
             next_serial = next_serial.max(current_serial + 1);
         }
+        next_serial = next_serial.max(self.diagnosis.watermark.map_or(0, |it| it.next_serial));
         let head = &mut self.head;
         // The difference includes the margin of each earlier repair that has no checkpoint.
         head.next_transaction_number = base
