@@ -147,7 +147,7 @@ where
         self.0.iter().map(|(id, _)| *id).collect()
     }
 
-    pub fn iterate_entries(&self) -> impl Iterator<Item = &T> {
+    pub fn iterate_entries(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.0.iter().flat_map(|(_, entries)| entries.iter())
     }
 

@@ -6,7 +6,7 @@
 use stagedex_core::Result;
 use stagedex_storage::{ObjectInfo, Payload};
 
-use super::MetadataStore;
+use super::{MetadataStore, is_damage, read_listed_head};
 use crate::Head;
 use crate::identifiers::parse_number_pair;
 
@@ -41,6 +41,22 @@ impl MetadataStore {
             .list(&self.layout.get_checkpoint_prefix())
             .await?;
         Ok(Checkpoint::parse_listing(objects))
+    }
+
+    /// Whether the name has had a head that an operator has not discarded: it has objects, or its
+    /// newest checkpoint is that of a drop, whose objects have been swept.
+    pub async fn has_history(&self) -> Result<bool> {
+        if self.store.has_objects(&self.layout.get_prefix()).await? {
+            return Ok(true);
+        }
+        for checkpoint in self.list_checkpoints().await?.iter().rev() {
+            match read_listed_head(&self.store, &checkpoint.object.path).await {
+                Ok(Some(head)) => return Ok(head.latest.is_none()),
+                Err(error) if !is_damage(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(false)
     }
 
     /// `head` must have been stored.

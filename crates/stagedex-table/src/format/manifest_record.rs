@@ -59,6 +59,10 @@ pub(crate) struct CommitRecord {
     pub outcome: Option<Outcome>,
     #[serde(default)]
     pub details: crate::WriteDetails,
+    /// For an import, the imports that have failed since the last one that committed. It may be the
+    /// retry of one, whose key and id must then start no other.
+    #[serde(default)]
+    pub failed_imports: Vec<Outcome>,
     /// Set for a restore, and for a repair.
     #[serde(default)]
     pub restore: Option<crate::RestoreRecord>,

@@ -10,7 +10,7 @@ use super::LeaderContext;
 use crate::format::{Archive, CommitRecord, NewObjects, StoredHead, StoredManifest};
 use crate::{
     ArchivedOutcomes, Change, CommitContext, CommitRequest, CommitResponse, GroupResponse, Head,
-    Manifest, ObjectId, Observation, OpenRequest, OpenTransaction, Operation, Rejection,
+    Manifest, ObjectId, Observation, OpenRequest, OpenTransaction, Operation, Outcome, Rejection,
     RestoreRecord, TableCommand, TableResponse, Transaction, TransactionId, TransactionState,
     TransactionStatus,
 };
@@ -344,6 +344,10 @@ impl<'a> Batch<'a> {
                 parent,
                 transaction: Some(request.transaction),
                 outcome: outcome.cloned(),
+                failed_imports: match outcome.map(|it| it.transaction.operation) {
+                    Some(Operation::Import) => self.list_failed_imports(),
+                    _ => Vec::new(),
+                },
                 details,
                 restore: RestoreRecord::from_change(&request.change, manifest.version),
             };
@@ -355,6 +359,17 @@ impl<'a> Batch<'a> {
             (self.latest, self.latest_error) = (None, None);
         }
         Ok(response)
+    }
+
+    /// Returns [`CommitRecord::failed_imports`] for the import that has just committed.
+    fn list_failed_imports(&self) -> Vec<Outcome> {
+        let archived = self.previous.archive.build_outcomes.iterate_entries();
+        (archived.chain(&self.head.recent_outcomes).rev())
+            .filter(|outcome| outcome.transaction.operation == Operation::Import)
+            .skip(1)
+            .take_while(|outcome| outcome.result.is_err())
+            .cloned()
+            .collect()
     }
 
     /// See [`CommitContext::versions_without_writes`].

@@ -391,7 +391,7 @@ impl Committer {
             table,
         } = &self.metadata;
         let checkpoints = self.metadata.list_checkpoints().await?;
-        if !store.has_objects(&layout.get_prefix()).await? {
+        if !self.metadata.has_history().await? {
             // They are of a table whose objects an operator has deleted.
             let mut paths = Vec::from_iter(checkpoints.into_iter().map(|it| it.object.path));
             paths.extend(
@@ -402,11 +402,12 @@ impl Committer {
             return store.delete(&paths).await;
         }
         let cause = format!(
-            "it does not exist, but table {table:?} has objects below {}/; do not put back \
+            "it does not exist, but table {table:?} has objects below {}/ or {}/; do not put back \
              an older head, which lacks the later commits; run `stagedex table repair`, restore a \
              whole backup to an empty prefix, or stop all nodes and delete those objects to \
              discard the table",
-            store.get_bucket_key(&layout.get_prefix())
+            store.get_bucket_key(&layout.get_prefix()),
+            store.get_bucket_key(&layout.get_checkpoint_prefix())
         );
         Err(Error::damaged_file(&layout.get_head_path(), cause))
     }

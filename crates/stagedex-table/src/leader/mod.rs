@@ -356,11 +356,7 @@ impl Leader {
         check_lease: &LeaseCheck<'_>,
     ) -> Result<RepairReport> {
         let metadata = MetadataStore::new(self.context.store.clone(), table);
-        if !metadata
-            .store
-            .has_objects(&metadata.layout.get_prefix())
-            .await?
-        {
+        if !metadata.has_history().await? {
             match self.find_table(table).await {
                 Err(error) if is_damage(&error) => {}
                 result => drop(result?),

@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 
-use super::head::LONG_LEASE_FEATURE;
-use crate::{Head, TableObject, VersionId};
+use super::head::{DISCARDED_FILES_FEATURE, LONG_LEASE_FEATURE};
+use crate::{Head, TableObject, TransactionId, VersionId};
 
 /// What cleanup saw in one read of the head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -222,6 +222,24 @@ impl Head {
             self.required_features.insert(LONG_LEASE_FEATURE.into());
         }
         self.expiry_serial = self.expiry_serial.max(limit);
+        self.release_discarded_files();
+    }
+
+    /// Keeps the files of `id` while the version `serial` is retained.
+    pub(crate) fn hold_discarded_files(&mut self, id: TransactionId, serial: u64) {
+        self.discarded_transactions.insert(id, serial);
+        self.required_features
+            .insert(DISCARDED_FILES_FEATURE.into());
+    }
+
+    /// Ends each hold of [`Self::hold_discarded_files`] whose version has expired.
+    fn release_discarded_files(&mut self) {
+        let mut transactions = std::mem::take(&mut self.discarded_transactions);
+        transactions.retain(|_, serial| self.is_retained(*serial));
+        if transactions.is_empty() {
+            self.required_features.remove(DISCARDED_FILES_FEATURE);
+        }
+        self.discarded_transactions = transactions;
     }
 
     /// Returns why `object` is garbage, or `None` if it is not. `is_referenced` says whether this
@@ -234,6 +252,7 @@ impl Head {
             TableObject::Metadata(id) => (id.sequence <= self.sequence)
                 .then(|| "neither the head nor a retained version refers to it".into()),
             TableObject::File(id, _) if self.held_builds.contains_key(&id) => None,
+            TableObject::File(id, _) if self.discarded_transactions.contains_key(&id) => None,
             TableObject::File(id, _) => self.is_closed(id).then(|| {
                 format!("transaction {id} is closed and no retained version refers to it")
             }),

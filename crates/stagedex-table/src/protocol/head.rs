@@ -23,8 +23,10 @@ const MAX_OPEN_DESCRIPTION_BYTES: usize = 8 << 20;
 pub(crate) const MAX_BUILD_OUTCOME_BYTES: usize = 64 << 20;
 /// Required while [`Head::long_lease_serials`] is not empty.
 pub(super) const LONG_LEASE_FEATURE: &str = "long_lease_serials";
+/// Required while [`Head::discarded_transactions`] is not empty.
+pub(super) const DISCARDED_FILES_FEATURE: &str = "discarded_transactions";
 /// The names in [`Head::required_features`] that this release implements. Format 2 itself needs none.
-const SUPPORTED_FEATURES: [&str; 1] = [LONG_LEASE_FEATURE];
+const SUPPORTED_FEATURES: [&str; 2] = [LONG_LEASE_FEATURE, DISCARDED_FILES_FEATURE];
 
 /// The one mutable object of a table. Every decision that affects safety is a swap of it.
 ///
@@ -108,6 +110,10 @@ pub struct Head {
     /// the table's watermark. An older node may drop it, and the next leader's swap sets it again.
     #[serde(default)]
     pub has_watermark: bool,
+    /// The transactions whose commit a repair may have discarded, each with the serial of the version
+    /// that it restored. Their files stay while that is retained.
+    #[serde(default)]
+    pub discarded_transactions: BTreeMap<TransactionId, u64>,
 }
 
 impl Head {

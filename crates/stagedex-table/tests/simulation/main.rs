@@ -17,6 +17,7 @@ mod reads;
 mod repair;
 mod repair_checkpoints;
 mod repair_faults;
+mod repair_losses;
 mod scale;
 mod slow_store;
 mod transactions;

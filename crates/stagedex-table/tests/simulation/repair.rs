@@ -65,7 +65,7 @@ impl Cluster {
         head
     }
 
-    fn damage_metadata(&self, id: ObjectId) {
+    pub fn damage_metadata(&self, id: ObjectId) {
         assert!(
             self.simulation
                 .object_store()

@@ -10,7 +10,7 @@ use super::diagnosis::Diagnosis;
 use crate::format::{
     CommitRecord, ManifestRecord, MetadataStore, decode_object, is_damage, map_concurrently,
 };
-use crate::{ObjectId, Outcome, TableObject, TransactionId, VersionId, VersionRecord};
+use crate::{Head, ObjectId, Outcome, TableObject, TransactionId, VersionId, VersionRecord};
 
 /// Bounds the encoded objects in memory.
 const READ_GROUP_SIZE: usize = 1024;
@@ -28,6 +28,10 @@ pub(super) struct Inventory {
     pub file_paths: BTreeSet<String>,
     /// Above the number of each transaction that has a file or a log.
     pub next_transaction_number: u64,
+    /// The transactions that have a file besides their keep-alive.
+    pub writer_ids: BTreeSet<TransactionId>,
+    /// The transactions that have a log, and so are builds or imports.
+    pub build_ids: BTreeSet<TransactionId>,
     pub manifests: BTreeMap<ObjectId, ManifestSummary>,
     /// The committed versions in the chunks of any archive, by manifest.
     pub archived_versions: BTreeMap<ObjectId, VersionRecord>,
@@ -50,7 +54,12 @@ impl Inventory {
                 Some(TableObject::Metadata(id)) => {
                     _ = self.modified_times.insert(id, object.modified_time)
                 }
-                Some(TableObject::File(id, _) | TableObject::Log(id)) => {
+                Some(kind @ (TableObject::File(id, _) | TableObject::Log(id))) => {
+                    if kind == TableObject::Log(id) {
+                        self.build_ids.insert(id);
+                    } else if object.path != layout.get_keep_alive_path(id) {
+                        self.writer_ids.insert(id);
+                    }
                     self.next_transaction_number = self.next_transaction_number.max(id.number + 1);
                     self.file_paths.insert(object.path);
                 }
@@ -133,6 +142,30 @@ impl Inventory {
         (self.manifests.keys())
             .filter(|&&id| !self.is_repair(id))
             .filter_map(|&id| Some((id, self.find_commit(id)?.parent?)))
+    }
+
+    /// Returns the manifests of the versions that `head` retains, although their successor has expired.
+    ///
+    /// No other manifest proves them. But the sweep of that successor has also removed the manifests of
+    /// failed swaps, so the only one with such a serial is the committed one.
+    pub fn list_held_manifests(&self, head: &Head) -> Vec<ObjectId> {
+        let mut ids_by_serial = BTreeMap::<_, Vec<_>>::new();
+        for (&id, summary) in &self.manifests {
+            ids_by_serial
+                .entry(summary.version.serial())
+                .or_default()
+                .push(id);
+        }
+        let is_held = |serial: u64| {
+            serial < head.expiry_serial
+                && head.is_retained(serial)
+                && !head.is_retained(serial + 1)
+                && !ids_by_serial.contains_key(&(serial + 1))
+        };
+        let held = ids_by_serial
+            .iter()
+            .filter(|(serial, ids)| is_held(**serial) && ids.len() == 1);
+        held.map(|(_, ids)| ids[0]).collect()
     }
 
     /// Returns the manifests whose commit another manifest proves.

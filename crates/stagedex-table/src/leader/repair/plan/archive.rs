@@ -84,12 +84,17 @@ impl Planner<'_> {
             let is_recent = *inventory.modified_times.get(id)? + OUTCOME_RETENTION >= newest_time;
             (is_recent || outcome.transaction.operation.is_listed_build()).then_some(outcome)
         });
-        let outcomes = recovered.chain(inventory.archived_outcomes.values()).chain(
-            self.diagnosis
-                .archive
-                .iter()
-                .flat_map(|it| it.iterate_outcomes()),
-        );
+        let commits = inventory.manifests.values().flat_map(|it| &it.commit);
+        let failed_imports = commits.flat_map(|commit| &commit.failed_imports);
+        let outcomes = failed_imports
+            .chain(recovered)
+            .chain(inventory.archived_outcomes.values())
+            .chain(
+                self.diagnosis
+                    .archive
+                    .iter()
+                    .flat_map(|it| it.iterate_outcomes()),
+            );
         let mut outcomes = BTreeMap::from_iter(outcomes.map(|it| (it.transaction.id, it)));
         let mut keys = BTreeSet::from_iter(
             self.head

@@ -2,6 +2,7 @@
 
 mod archive;
 mod candidates;
+mod discarded_commits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,7 +74,9 @@ struct Planner<'a> {
 impl<'a> Planner<'a> {
     fn new(table: &'a TableHandle, diagnosis: &'a Diagnosis, inventory: &'a Inventory) -> Self {
         let base = &*diagnosis.base.head;
-        let proven = inventory.collect_committed_manifests();
+        let mut proven = inventory.collect_committed_manifests();
+        let held = inventory.list_held_manifests(base).into_iter();
+        proven.extend(held.flat_map(|id| inventory.iterate_ancestry(id)));
         let records = (proven
             .iter()
             .filter_map(|&id| Some(&inventory.find_commit(id)?.version)))
@@ -166,7 +169,10 @@ impl<'a> Planner<'a> {
         self.close_transactions(&adopted);
         self.recover_restores(&adopted, source.map(|it| it.manifest.version.incarnation));
 
-        let unknown_count = self.count_unknown_objects();
+        let untraced_ids = source.map_or_else(Vec::new, |it| self.list_untraced_writers(it));
+        let unknown_count = self
+            .count_unknown_objects()
+            .max(self.bound_commit_count(&untraced_ids));
         let serials = inventory
             .manifests
             .values()
@@ -182,6 +188,7 @@ impl<'a> Planner<'a> {
             .next_transaction_number
             .max(inventory.next_transaction_number)
             + (head.sequence - base.sequence);
+        head.fence_forwarded_writes();
         head.pins.clear();
         (
             head.expiry_timer,
@@ -192,16 +199,23 @@ impl<'a> Planner<'a> {
             (head.latest, head.next_serial) = (None, next_serial + COUNTER_MARGIN);
             return Ok(());
         };
-        self.publish_source(source, next_serial)
+        self.publish_source(source, next_serial, unknown_count > 0)?;
+        self.hold_discarded_commits(source, &untraced_ids);
+        Ok(())
     }
 
     /// Commits a copy of `source` as the version `serial`. Query nodes may have cached a later version
     /// than `source`, so neither its serial nor its fragment ids are assigned again.
-    fn publish_source(&mut self, source: &StoredManifest, serial: u64) -> Result<()> {
+    fn publish_source(
+        &mut self,
+        source: &StoredManifest,
+        serial: u64,
+        may_lack_manifests: bool,
+    ) -> Result<()> {
         let inventory = self.inventory;
         let fragment_ids = inventory.manifests.values().map(|it| it.next_fragment_id);
         self.head.next_fragment_id = fragment_ids.fold(self.base.next_fragment_id, Ord::max);
-        if self.count_unknown_objects() > 0 {
+        if may_lack_manifests {
             // Each fragment of an unreadable manifest has a file that no sweep has deleted.
             self.head.next_fragment_id += inventory.file_paths.len() as u32;
         }
@@ -245,6 +259,7 @@ impl<'a> Planner<'a> {
             parent: Some(source.id),
             transaction: None,
             outcome: None,
+            failed_imports: Vec::new(),
             details: Default::default(),
         };
         StoredManifest::encode(commit, manifest, None, &mut self.objects);
@@ -254,6 +269,9 @@ impl<'a> Planner<'a> {
                 version.id.number - 1
             ));
         }
+        let loss =
+            "any commit since the last cleanup pass that has left neither a manifest nor a file";
+        self.report.losses.push(loss.into());
         Ok(())
     }
 
