@@ -8,6 +8,7 @@ use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 
+use super::unbound_objects::find_missing_outcome;
 use super::{MetadataObject, MetadataStore, NewObjects, StoredHead, map_concurrently};
 use crate::{ArchivedOutcomes, Head, ObjectId, Outcome, VersionId, VersionRecord};
 
@@ -75,7 +76,9 @@ impl MetadataStore {
         }
         if errors.is_empty() {
             // Each object is intact, but one of format 1 or 2 may have the content of another.
-            let read = |stored: StoredHead| async move { list_versions(self, &stored.head).await };
+            let read = |stored: StoredHead| async move {
+                Archive::default().reload(self, &stored.head).await
+            };
             return match self.read_with_head(None, read).await {
                 Err(error) if is_damage(&error) => Ok(vec![error]),
                 result => result.map(|_| Vec::new()),
@@ -330,7 +333,10 @@ impl Archive {
             ..Self::default()
         };
         archive.check_serials(metadata, head, &record.versions)?;
-        Ok(archive)
+        match archive.find_incomplete_outcomes(metadata, head) {
+            Some((_, error)) => Err(error),
+            None => Ok(archive),
+        }
     }
 
     /// Like [`Self::reload`], but tolerates damaged chunks. One of versions stays listed until they
@@ -369,7 +375,7 @@ impl Archive {
             let serials = serial..get_end_serial(head, &record.versions, index);
             Some((id, (serials, version_errors.remove(&id)?)))
         });
-        let archive = Self {
+        let mut archive = Self {
             versions,
             build_outcomes,
             other_outcomes,
@@ -377,7 +383,28 @@ impl Archive {
             outcome_error,
         };
         archive.check_serials(metadata, head, &record.versions)?;
+        if let Some((index, error)) = archive.find_incomplete_outcomes(metadata, head) {
+            archive.other_outcomes.0.drain(..=index);
+            archive.outcome_error = Some(error);
+        }
         Ok(archive)
+    }
+
+    /// Returns the index and the error of the last chunk of `other_outcomes` that lacks a commit.
+    fn find_incomplete_outcomes(
+        &self,
+        metadata: &MetadataStore,
+        head: &Head,
+    ) -> Option<(usize, Error)> {
+        let chunks = &self.other_outcomes.0;
+        let outcomes = Vec::from_iter(chunks.iter().map(|(_, outcomes)| outcomes.as_slice()));
+        let builds = self.build_outcomes.iterate_entries();
+        let (index, serial) = find_missing_outcome(head, &outcomes, builds)?;
+        let cause = format!(
+            "no outcome has the serial {serial}, which follows its last commit, so it has the \
+             content of another object"
+        );
+        Some((index, metadata.create_damage_error(chunks[index].0, cause)))
     }
 
     /// Fails if [`Self::iterate_versions`] omits the versions of a damaged chunk.

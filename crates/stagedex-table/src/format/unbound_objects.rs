@@ -1,5 +1,6 @@
 //! Checks that an object of format 1 or 2, which is not bound to its key, has the right content.
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 use std::sync::Arc;
 
@@ -8,7 +9,47 @@ use stagedex_core::{Error, FileRef, Result, Segment};
 use twox_hash::XxHash3_64;
 
 use super::{MetadataStore, StoredManifest};
-use crate::{IndexSegment, ObjectId};
+use crate::{Head, IndexSegment, ObjectId, Operation, Outcome};
+
+/// The last format whose records are valid at any key.
+const LAST_UNBOUND_FORMAT_VERSION: u16 = 2;
+
+/// Returns the index of the last unbound one of `chunks` whose last commit is followed by a version
+/// without an outcome, and the serial of that version. Each version has one, and they expire in order.
+pub(super) fn find_missing_outcome<'a>(
+    head: &'a Head,
+    chunks: &[&'a [Outcome]],
+    builds: impl Iterator<Item = &'a Outcome>,
+) -> Option<(usize, u64)> {
+    let is_unbound = |it: &Outcome| it.transaction.format_version <= LAST_UNBOUND_FORMAT_VERSION;
+    // A repair has rewritten every chunk, and may have lost outcomes.
+    if head.repair_id.is_some()
+        || !chunks
+            .iter()
+            .any(|chunk| chunk.last().is_some_and(is_unbound))
+    {
+        return None;
+    }
+    // A drop has the serial of an earlier commit.
+    let get_serial = |outcome: &Outcome| {
+        let committed = outcome.result.as_ref().ok()?;
+        (outcome.transaction.operation != Operation::Drop).then(|| committed.version.serial())
+    };
+    let build_serials = BTreeSet::from_iter(builds.filter_map(get_serial));
+    let others = chunks
+        .iter()
+        .copied()
+        .flatten()
+        .chain(&head.recent_outcomes);
+    let other_serials = BTreeSet::from_iter(others.filter_map(get_serial));
+    let find_gap = |(index, chunk): (usize, &&[Outcome])| {
+        chunk.last().filter(|last| is_unbound(last))?;
+        let last_serial = chunk.iter().filter_map(get_serial).max()?;
+        let serial = (last_serial + 1..head.next_serial).find(|it| !build_serials.contains(it))?;
+        (!other_serials.contains(&serial)).then_some((index, serial))
+    };
+    chunks.iter().enumerate().rev().find_map(find_gap)
+}
 
 impl MetadataStore {
     pub(super) fn create_contradiction_error(&self, id: ObjectId, other_id: ObjectId) -> Error {

@@ -531,3 +531,69 @@ fn fragment_chunk_with_the_content_of_another_stops_the_sweep() {
         cluster.write_metadata(id, original).await;
     });
 }
+
+impl Cluster {
+    /// Rewrites the object `id` in format 2, which is valid at any key.
+    async fn unbind_metadata(&self, id: ObjectId, mut content: Payload) {
+        content.format_version = 2;
+        self.replace_metadata(id, content).await;
+    }
+
+    fn get_outcomes_of_format_2(&self, id: ObjectId) -> Payload {
+        let mut outcomes: Vec<Outcome> = self.get_metadata(id);
+        outcomes
+            .iter_mut()
+            .for_each(|it| it.transaction.format_version = 2);
+        Payload::encode(&outcomes)
+    }
+}
+
+#[test]
+fn unbound_outcome_chunk_with_the_content_of_its_predecessor_is_damaged() {
+    run_scenario(async |cluster| {
+        cluster.append_keys(0..40).await;
+        let earlier = cluster.get_outcomes_of_format_2(cluster.get_archive().other_outcomes[0]);
+        cluster.build_index("index", &[]).await;
+        cluster.append_keys(40..80).await;
+        let id = cluster.get_archive().other_outcomes[0];
+        let original = cluster.get_outcomes_of_format_2(id);
+
+        cluster.unbind_metadata(id, earlier).await;
+        assert_eq!(cluster.verify_archive().await.len(), 1);
+        cluster.assert_damaged(cluster.try_append("50").await, id);
+
+        cluster.unbind_metadata(id, original).await;
+        cluster.check_recovery(80).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "L75")]
+fn unbound_fragment_chunk_from_before_a_delete_is_damaged() {
+    run_seed(0, async |cluster| {
+        cluster.append_fragments(9).await;
+        let (id, earlier) = create_outdated_chunk(&cluster, |_| {});
+        let upsert = cluster.open_transaction(Operation::Upsert).await;
+        let mut request = cluster
+            .evaluate_upsert(upsert.id, &upsert.base.unwrap())
+            .await;
+        let Change::Update(update) = &mut request.change else {
+            unreachable!();
+        };
+        update.deletions.truncate(1);
+        cluster.commit_transaction(request).await.unwrap();
+        let latest = cluster.get_head().latest.unwrap();
+        let mut record: EarlierRecord = cluster.get_metadata(latest.manifest);
+        record.chunk_hashes.clear();
+        assert_ne!(record.fragment_chunks[0], id);
+        cluster
+            .unbind_metadata(latest.manifest, Payload::encode(&record))
+            .await;
+        cluster
+            .unbind_metadata(record.fragment_chunks[0], earlier)
+            .await;
+
+        let loader = ManifestLoader::new(cluster.simulation.store());
+        assert!(loader.load_manifest(TABLE, &latest).await.is_err(), "L75");
+    });
+}
