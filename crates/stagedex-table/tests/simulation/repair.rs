@@ -119,7 +119,8 @@ fn head_with_a_current_checkpoint_is_repaired_without_a_choice() {
                     .remove_object(&cluster.layout.get_head_path());
             }
             assert_eq!(cluster.plan_repair().await.state, RepairState::Repairable);
-            assert_eq!(cluster.repair_table(None).await.version, Some(42));
+            // The open append has a file, so it may have committed version 42.
+            assert_eq!(cluster.repair_table(None).await.version, Some(43));
             assert_eq!(cluster.count_versions().await, 42);
             assert!(cluster.get_head().is_closed(without_files));
             assert_eq!(
