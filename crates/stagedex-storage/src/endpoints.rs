@@ -1,5 +1,6 @@
 //! The recorded endpoint list. Nodes with different lists would look for a key in different stores.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -49,7 +50,7 @@ impl Store {
         }
     }
 
-    /// Fails, with its index, if one of several endpoints stays unreachable for the retry timeout.
+    /// Fails, with its index, if [`Self::check_endpoint`] does for one of several endpoints.
     pub async fn check_endpoints(&self) -> Result<(), (usize, Error)> {
         let check = async |index| self.check_endpoint(index).await.map_err(|it| (index, it));
         if self.shared.endpoints.len() > 1 {
@@ -58,18 +59,42 @@ impl Store {
         Ok(())
     }
 
-    /// Fails if the endpoint at `index` stays unreachable for the retry timeout.
+    /// Fails if the endpoint at `index` stays unreachable for the retry timeout, or has lost its data.
     pub async fn check_endpoint(&self, index: usize) -> Result<()> {
         if index >= self.shared.endpoints.len() {
             let message = format!("--store-endpoints has no index {index}");
             return Err(Error::invalid_input(message));
         }
-        match self.request_record(index).await? {
-            Err(failure) if failure.is_transient() => {
-                Err(failure.into_error("read", &get_record_path()))
-            }
+        let result = self.require_record(index).await;
+        result.map_err(|failure| failure.into_error("read", &get_record_path()))
+    }
+
+    /// Fails transiently if the endpoint at `index` stays unreachable, or has lost the record that it
+    /// had when this process started, as after a restart without its volume.
+    pub(crate) async fn require_record(&self, index: usize) -> Result<(), Failure> {
+        let request = || async {
+            let result = self.request_record(index).await;
+            result.unwrap_or_else(|error| Err(Failure::Permanent(error.message)))
+        };
+        let has_record = self.shared.has_endpoint_records.load(Ordering::Relaxed);
+        let mut result = request().await;
+        // The status of one response may be damaged.
+        if has_record && matches!(result, Err(Failure::NotFound)) {
+            result = request().await;
+        }
+        match result {
+            Err(Failure::NotFound) if has_record => Err(Failure::Transient(format!(
+                "the store's endpoint at index {index} has lost its data; start it on its own volume"
+            ))),
+            Err(failure) if failure.is_transient() => Err(failure),
             _ => Ok(()),
         }
+    }
+
+    /// Whether each write must be accompanied by [`Self::require_record`]. With one endpoint, the
+    /// head's condition fails together with the loss of the files that a commit refers to.
+    pub(crate) fn must_check_writes(&self) -> bool {
+        self.count_endpoints() > 1 && self.shared.has_endpoint_records.load(Ordering::Relaxed)
     }
 
     async fn request_record(&self, endpoint_index: usize) -> Result<Result<(), Failure>> {

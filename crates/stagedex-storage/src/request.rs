@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join};
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
 
@@ -117,7 +117,7 @@ impl Store {
         Ok((metadata, body))
     }
 
-    /// Sends one PUT.
+    /// Sends one PUT. It fails if the endpoint, one of several, has lost its data.
     pub(crate) async fn send_put(
         &self,
         location: &Location<'_>,
@@ -133,7 +133,14 @@ impl Store {
         let request = location
             .client
             .put_opts(&location.key, payload, mode.into());
-        let response = self.await_response(timeout, request).await;
+        let response = self.await_response(timeout, request);
+        let response = if self.must_check_writes() {
+            // Both requests reach the same process, since its restart breaks a connection.
+            let check = Box::pin(self.require_record(location.endpoint_index));
+            try_join(response, check).await.map(|(result, ())| result)
+        } else {
+            response.await
+        };
         response.map_err(|failure| match failure {
             Failure::ConditionFailed if is_conditional => failure,
             _ if failure.is_transient() => failure,

@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub is_access_confirmed: AtomicBool,
     /// See [`Store::probe_updates_of_missing_keys`].
     pub updates_missing_keys: AtomicBool,
+    /// Whether this process has seen the record of each endpoint, whose absence then shows a loss.
+    pub has_endpoint_records: AtomicBool,
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
@@ -61,6 +63,7 @@ pub(crate) struct Shared {
 
 /// A path, resolved to the endpoint that holds it and its key there.
 pub(crate) struct Location<'a> {
+    pub endpoint_index: usize,
     pub client: &'a dyn ObjectStore,
     pub path: &'a str,
     pub key: Path,
@@ -87,6 +90,7 @@ impl Store {
         let store = Self::from_clients(options.get_cloud_provider(), clients, prefix, environment);
         store.check_token().await?;
         store.check_endpoint_list(&options.endpoints).await?;
+        (store.shared.has_endpoint_records).store(true, Ordering::Relaxed);
         Ok(store)
     }
 
@@ -123,6 +127,7 @@ impl Store {
             endpoints: clients.endpoints,
             record_refusal: clients.record_refusal,
             is_access_confirmed: AtomicBool::new(false),
+            has_endpoint_records: AtomicBool::new(false),
             updates_missing_keys: AtomicBool::new(false),
             prefix,
             environment,
@@ -238,6 +243,7 @@ impl Store {
         path: &'a str,
     ) -> Result<Location<'a>> {
         Ok(Location {
+            endpoint_index,
             client: &*self.shared.endpoints[endpoint_index].client,
             path,
             key: self.parse_key(path)?,

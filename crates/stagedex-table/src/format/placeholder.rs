@@ -57,6 +57,10 @@ impl MetadataStore {
             ..Head::new(&self.table)
         };
         let path = self.layout.get_head_path();
+        // The head may be missing only because its endpoint has restarted without its volume.
+        self.store
+            .check_endpoint(self.store.select_endpoint(&path))
+            .await?;
         self.store.write_unique_record(&path, &head, expected).await
     }
 }

@@ -59,6 +59,12 @@ pub(super) async fn run_repair(
         }
         check_lease().await?;
         inventory.scan_table(metadata, &diagnosis).await?;
+        // The objects of an endpoint that has restarted without its volume are not lost.
+        metadata
+            .store
+            .check_endpoints()
+            .await
+            .map_err(|(_, error)| error)?;
         let (mut report, swap) = plan_repair(table, &diagnosis, &inventory, options).await?;
         report.errors = (first_errors.get_or_insert_with(|| diagnosis.list_errors())).clone();
         if options.dry_run {

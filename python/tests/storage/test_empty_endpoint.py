@@ -1,0 +1,50 @@
+"""A store's endpoint that restarts without its volume."""
+
+import pytest
+from harness import TABLE, create_products, is_listening, wait_for
+
+
+def restart_store(store, directory):
+    store.stop()
+    store.command = [
+        f"--data-dir={directory}" if str(flag).startswith("--data-dir") else flag
+        for flag in store.command
+    ]
+    store.start().wait_for_start("the listener", lambda: is_listening(store.port))
+
+
+@pytest.mark.parametrize("empty_index", [0, 1, 2])
+def test_no_write_to_an_empty_endpoint_is_acknowledged(testbed, empty_index):
+    stores, directories = [testbed.store], [testbed.directory / "store"]
+    for index in (1, 2):
+        port = testbed.reserve_port()
+        directories.append(testbed.directory / f"store-{index}")
+        flags = [f"--data-dir={directories[-1]}", f"--listen=127.0.0.1:{port}"]
+        stores.append(testbed.start_process("store", *flags, port=port))
+    wait_for("the stores", lambda: all(is_listening(store.port) for store in stores))
+    testbed.environment["STAGEDEX_STORE_ENDPOINTS"] = ",".join(store.url for store in stores)
+    node = testbed.start_coordinator()
+    paths = [f"/v1/tables/table-{index}" for index in range(16)]
+    for path in paths:
+        node.create_table(create_products(0, 1), name=path.rsplit("/")[-1])
+
+    restart_store(stores[empty_index], testbed.directory / "empty")
+    appends = [
+        testbed.start_thread(node.send_post, f"{path}/append", create_products(1, 1), timeout=4)
+        for path in paths
+    ]
+    statuses = [append.result().status for append in appends]
+    node.stop()
+    restart_store(stores[empty_index], directories[empty_index])
+    node.start().wait_until_ready()
+    node = testbed.start_query_node()
+    for path, status in zip(paths, statuses, strict=True):
+        rows = node.send_post(f"{path}/query", {}).require_success()["rows"]
+        assert len(rows) == 2 or status != 200
+
+
+def test_no_table_is_created_on_an_only_endpoint_that_is_empty(testbed):
+    node = testbed.start_coordinator()
+    node.create_table(name="other")
+    restart_store(testbed.store, testbed.directory / "empty")
+    assert node.send_post("/v1/tables", {"name": TABLE}, timeout=4).status != 201
