@@ -14,6 +14,13 @@ from .errors import InvalidInputError
 _CONNECT_TIMEOUT = 5.0
 
 
+class ConnectError(OSError):
+    """No connection was opened, so the request was not sent. `__cause__` has the reason."""
+
+    def __repr__(self) -> str:
+        return repr(self.__cause__)
+
+
 class ConnectionPool:
     def __init__(self, runtime: Runtime, url: str, tls_ca: str | None) -> None:
         self.url = url
@@ -77,8 +84,11 @@ class ConnectionPool:
             return None
 
     async def _open_connection(self) -> HttpConnection:
-        socket = await self._runtime.open_socket(
-            *self._address, self._tls_context, _CONNECT_TIMEOUT
-        )
+        try:
+            socket = await self._runtime.open_socket(
+                *self._address, self._tls_context, _CONNECT_TIMEOUT
+            )
+        except OSError as error:
+            raise ConnectError from error
         self.has_connected = True
         return HttpConnection(socket)

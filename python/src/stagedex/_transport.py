@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 
 from . import errors
 from ._http import Body
-from ._pool import ConnectionPool
+from ._pool import ConnectError, ConnectionPool
 from ._runtime import Runtime
 
 ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
@@ -82,6 +82,16 @@ def _decode_error(url: str, status: int, content: memoryview) -> errors.Stagedex
     if version is not None:
         refusal._checked_version = (version, staleness_ms)
     return refusal
+
+
+def _create_unknown_outcome_error(refusal: errors.StagedexError) -> errors.UnavailableError:
+    """A refusal binds no idempotency key, so a delayed attempt commits once the table allows it."""
+    error = errors.UnavailableError(
+        "an attempt of the write got no definite answer and may still take effect, although the "
+        f"next was refused: {refusal}"
+    )
+    error._is_from_node, error.request_id = True, refusal.request_id
+    return error
 
 
 class Transport:
@@ -184,6 +194,8 @@ class Transport:
         attempt_count, delay = 0, _MIN_RETRY_DELAY
         # The number of the last attempt that a node answered.
         answered_attempt = -math.inf
+        # Whether an attempt without a definite answer may still reach a node, or its commit.
+        has_pending_attempt = False
         while True:
             pool, start_time, is_extended = self._pools[index], time.monotonic(), False
             timeout = min(timeout, max(end_time - start_time, _MIN_ATTEMPT_TIMEOUT))
@@ -193,12 +205,16 @@ class Transport:
                 error: errors.StagedexError = errors.UnavailableError(
                     f"the request to {pool.url} failed: {cause!r}"
                 )
+                has_pending_attempt |= not isinstance(cause, ConnectError)
                 is_extended = timeout < max_timeout and time.monotonic() - start_time >= timeout
             else:
                 if status < 300:
                     return content
                 error = _decode_error(pool.url, status, content)
+                has_pending_attempt |= isinstance(error, errors.UnavailableError) and status != 429
             if not isinstance(error, errors.UnavailableError):
+                if has_pending_attempt and "Idempotency-Key" in headers and status < 500:
+                    raise _create_unknown_outcome_error(error) from error
                 raise error
             index = self._preferred_index = (index + 1) % url_count
             attempt_count += 1

@@ -9,7 +9,7 @@ from ._blocking import BlockingWrapper, wrap_method
 from ._runtime import BlockingRuntime, Runtime
 from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
 from ._versions import VersionTracker
-from .errors import ConflictError, InvalidInputError
+from .errors import ConflictError, InvalidInputError, UnavailableError
 from .responses import ColumnDescription, RepairResult
 from .table import AsyncTable, Table
 
@@ -133,8 +133,10 @@ class AsyncConnection:
         table = AsyncTable(self._transport, self._get_tracker(name), name)
         try:
             await self._transport.post_json(format_path("tables"), fields)
-        except ConflictError:
-            if not exist_ok or (await table.describe())["key"] != key:
+        except (ConflictError, UnavailableError) as error:
+            # The conflict may have followed an attempt without an answer.
+            exists = isinstance(error, ConflictError) or isinstance(error.__cause__, ConflictError)
+            if not (exist_ok and exists) or (await table.describe())["key"] != key:
                 raise
         else:
             self._get_tracker(name).reset_version()

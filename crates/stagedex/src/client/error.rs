@@ -17,6 +17,12 @@ pub enum ClientError {
     /// No complete response arrived. The outcome of a write is unknown.
     #[error("{}", describe_transport_error(.0))]
     Transport(reqwest::Error),
+    /// A write was refused after an attempt without a definite answer. A refusal binds no idempotency
+    /// key, so that attempt commits if it arrives once the table allows it.
+    #[error(
+        "an attempt of the write got no definite answer and may still take effect, although the next was refused: {0}"
+    )]
+    UnknownOutcome(Box<Self>),
     /// The request was not sent.
     #[error("{0}")]
     InvalidRequest(String),
@@ -62,7 +68,7 @@ impl ClientError {
         match self {
             Self::Api { detail, .. } => detail.retryable,
             Self::UnexpectedStatus(status) => matches!(status.as_u16(), 429 | 502..=504),
-            Self::Transport(_) => true,
+            Self::Transport(_) | Self::UnknownOutcome(_) => true,
             Self::InvalidRequest(_) | Self::InvalidResponse(_) => false,
         }
     }

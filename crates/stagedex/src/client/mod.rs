@@ -153,6 +153,7 @@ impl Client {
         let mut url_index = preferred_index.load(Relaxed);
         let mut attempt_count = 0;
         let mut node_error = None;
+        let mut has_pending_write = false;
         loop {
             let url = &urls[url_index];
             let result = self
@@ -163,8 +164,13 @@ impl Client {
             }
             let error = match result {
                 Err(error) if error.is_retryable() => error,
+                Err(error) if has_pending_write && matches!(error.get_status(), Some(400..500)) => {
+                    return Err(ClientError::UnknownOutcome(error.into()));
+                }
                 result => return result,
             };
+            has_pending_write |=
+                request.is_write && !error.is_connect_failure() && error.get_status() != Some(429);
             url_index = (url_index + 1) % urls.len();
             preferred_index.store(url_index, Relaxed);
             attempt_count += 1;
