@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use futures::future::{OptionFuture, try_join};
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
@@ -136,8 +136,8 @@ impl Store {
         let response = self.await_response(timeout, request);
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
-            let check = Box::pin(self.require_record(location.endpoint_index));
-            try_join(response, check).await.map(|(result, ())| result)
+            let check = self.require_record(location.endpoint_index);
+            try_join(response, check).boxed().await.map(|(result, ())| result)
         } else {
             response.await
         };

@@ -3,6 +3,7 @@
 //! Every response shows that the node is alive. A node is suspected once a request and a ping have
 //! both gone unanswered for a few round-trip times. It is down once that has lasted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +63,8 @@ pub(crate) struct Peer {
     environment: SharedEnvironment,
     transport: Arc<dyn Transport>,
     state: Mutex<State>,
+    /// For the path of each record, its `write_time`, and the monotonic time at which that was first read.
+    record_times: Mutex<BTreeMap<String, (Duration, Duration)>>,
 }
 
 impl Peer {
@@ -76,7 +79,18 @@ impl Peer {
             environment,
             transport,
             state: Mutex::default(),
+            record_times: Mutex::default(),
         }
+    }
+
+    /// Returns for how long this node has read `write_time` in the peer's record at `path`.
+    pub fn measure_unchanged_time(&self, path: &str, write_time: Duration) -> Duration {
+        let (now, mut record_times) = (self.environment.now(), self.record_times.lock());
+        let times = record_times.entry(path.into()).or_insert((write_time, now));
+        if times.0 != write_time {
+            *times = (write_time, now);
+        }
+        now - times.1
     }
 
     pub fn get_status(&self) -> Option<Arc<NodeStatus>> {

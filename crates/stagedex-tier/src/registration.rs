@@ -46,6 +46,9 @@ pub(crate) struct NodeRecord {
     /// firewall or a proxy may refuse connections while the node serves its clients.
     has_loopback_url: bool,
     validity: Duration,
+    /// The node's wall-clock time at the write. It is zero in memory, and from an earlier release.
+    #[serde(default)]
+    write_time: Duration,
 }
 
 impl Peers {
@@ -63,6 +66,7 @@ impl Peers {
             address: address.clone(),
             has_loopback_url,
             validity: compute_validity(self.get_settings()),
+            write_time: Duration::ZERO,
         }
     }
 
@@ -74,7 +78,11 @@ impl Peers {
         let path = self.get_own_record_path(&record.address);
         let store = self.store.with_min_attempt_timeout(RENEWAL_ATTEMPT_TIMEOUT);
         let start_time = self.environment().now();
-        store.put_record(&path, record).await?;
+        let record = NodeRecord {
+            write_time: self.environment().get_unix_time(),
+            ..record.clone()
+        };
+        store.put_record(&path, &record).await?;
         if is_renewal && !self.is_registered() {
             let message = format!("the record {path} expired during its renewal");
             return Err(Error::unavailable(message));
@@ -157,15 +165,22 @@ impl Peers {
         if peer.is_replaced() {
             return Ok(Duration::ZERO);
         }
-        let validity = match self.decode_record(path).await? {
+        let (write_time, validity) = match self.decode_record(path).await? {
             Ok(None) => return Ok(Duration::ZERO),
             Ok(Some(record)) if record.has_loopback_url && peer.probe_vacancy().await => {
                 return Ok(Duration::ZERO);
             }
-            Ok(Some(record)) => record.validity,
-            Err(_) => self.estimate_validity(),
+            Ok(Some(record)) => (record.write_time, record.validity),
+            Err(_) => (Duration::ZERO, self.estimate_validity()),
         };
-        self.measure_validity(path, validity).await
+        // The store's clock may have stepped forward, and that of `peer` may be ahead of this node's.
+        let elapsed = self
+            .environment()
+            .get_unix_time()
+            .saturating_sub(write_time);
+        let elapsed = elapsed.max(peer.measure_unchanged_time(path, write_time));
+        let remaining_time = self.measure_validity(path, validity).await?;
+        Ok(remaining_time.max(validity.saturating_sub(elapsed)))
     }
 
     async fn measure_validity(&self, path: &str, validity: Duration) -> Result<Duration> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub(super) struct ArchiveRecord {
     /// Objects of type `Vec<Outcome>`. Builds are apart because their outcomes last longer.
     pub build_outcomes: Vec<ObjectId>,
     pub other_outcomes: Vec<ObjectId>,
+    /// For each chunk of outcomes, the Unix time in milliseconds of the leader that first listed it.
+    #[serde(default)]
+    pub write_times_ms: Vec<(ObjectId, u64)>,
 }
 
 impl ArchiveRecord {
@@ -293,6 +297,8 @@ pub(crate) struct Archive {
     damaged_versions: BTreeMap<ObjectId, (Range<u64>, Error)>,
     /// Set if the stored record lists damaged chunks of outcomes that this archive omits.
     pub outcome_error: Option<Error>,
+    /// See [`ArchiveRecord::write_times_ms`].
+    write_times_ms: BTreeMap<ObjectId, u64>,
 }
 
 impl Archive {
@@ -330,6 +336,7 @@ impl Archive {
             versions,
             build_outcomes,
             other_outcomes,
+            write_times_ms: record.write_times_ms.into_iter().collect(),
             ..Self::default()
         };
         archive.check_serials(metadata, head, &record.versions)?;
@@ -381,6 +388,7 @@ impl Archive {
             other_outcomes,
             damaged_versions: damaged_versions.collect(),
             outcome_error,
+            write_times_ms: record.write_times_ms.into_iter().collect(),
         };
         archive.check_serials(metadata, head, &record.versions)?;
         if let Some((index, error)) = archive.find_incomplete_outcomes(metadata, head) {
@@ -444,6 +452,19 @@ impl Archive {
     ) -> impl Iterator<Item = &'a VersionRecord> {
         let records = self.versions.iterate_entries().chain(&head.recent_versions);
         records.filter(|record| head.is_retained(record.id.serial()))
+    }
+
+    /// Returns a time on a leader's wall clock that is after each commit in the chunk of outcomes `id`.
+    /// Earlier releases recorded none, so that of the latest commit stands for it.
+    pub fn get_write_time(&self, head: &Head, id: ObjectId) -> Duration {
+        let latest_time_ms = head.latest.map_or(0, |latest| latest.timestamp_ms);
+        Duration::from_millis(*self.write_times_ms.get(&id).unwrap_or(&latest_time_ms))
+    }
+
+    /// Like [`Self::get_write_time`], for the newest chunk, which may be damaged and so omitted.
+    pub fn get_last_write_time(&self, head: &Head) -> Duration {
+        let last_id = self.write_times_ms.keys().next_back().copied();
+        (last_id.or(head.archive)).map_or(Duration::ZERO, |id| self.get_write_time(head, id))
     }
 
     pub fn list_chunks(&self) -> Vec<ObjectId> {
@@ -519,7 +540,11 @@ impl Archive {
     }
 
     /// Adds the record that lists the chunks, unless there are none.
-    pub fn encode(&self, objects: &mut NewObjects) -> Option<ObjectId> {
+    pub fn encode(&mut self, objects: &mut NewObjects) -> Option<ObjectId> {
+        let now_ms = objects.get_unix_time().as_millis() as u64;
+        let outcome_chunks = [&self.build_outcomes, &self.other_outcomes].map(ChunkList::list_ids);
+        let add_time = |id| (id, *self.write_times_ms.get(&id).unwrap_or(&now_ms));
+        self.write_times_ms = outcome_chunks.concat().into_iter().map(add_time).collect();
         let versions = self.versions.0.iter();
         let record = ArchiveRecord {
             versions: versions
@@ -530,6 +555,7 @@ impl Archive {
                 .collect(),
             build_outcomes: self.build_outcomes.list_ids(),
             other_outcomes: self.other_outcomes.list_ids(),
+            write_times_ms: self.write_times_ms.clone().into_iter().collect(),
         };
         (!self.list_chunks().is_empty()).then(|| objects.add(&record))
     }

@@ -239,6 +239,7 @@ pub(crate) struct ArchiveRecord(Vec<(u64, ObjectId)>, Vec<ObjectId>, Vec<ObjectI
 impl From<ArchiveRecord> for archive::ArchiveRecord {
     fn from(ArchiveRecord(versions, build_outcomes, other_outcomes): ArchiveRecord) -> Self {
         Self {
+            write_times_ms: Vec::new(),
             versions,
             build_outcomes,
             other_outcomes,

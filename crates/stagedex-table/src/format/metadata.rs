@@ -6,7 +6,7 @@ use std::vec::IntoIter;
 
 use futures::future::try_join;
 use futures::stream::{Buffered, Iter, TryCollect};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, FORMAT_VERSION, Result, SharedEnvironment};
@@ -134,6 +134,10 @@ impl NewObjects {
         }
     }
 
+    pub fn get_unix_time(&self) -> Duration {
+        self.environment.get_unix_time()
+    }
+
     pub fn generate_id(&self) -> ObjectId {
         ObjectId {
             sequence: self.sequence,
@@ -198,11 +202,12 @@ impl MetadataStore {
         &self,
         previous: Option<&StoredHead>,
     ) -> Result<StoredHead> {
-        let read_watermark = || Box::pin(self.read_watermark());
+        // The boxes keep the futures of all readers within the compiler's limit on depth.
+        let read_watermark = || self.read_watermark().boxed();
         let (stored, known) = if previous.is_some_and(|it| it.head.has_watermark) {
-            try_join(self.read_stored_head(previous), read_watermark()).await?
+            try_join(self.read_stored_head(previous).boxed(), read_watermark()).await?
         } else {
-            let stored = self.read_stored_head(previous).await?;
+            let stored = self.read_stored_head(previous).boxed().await?;
             if !stored.head.has_watermark {
                 return Ok(stored);
             }
@@ -218,7 +223,7 @@ impl MetadataStore {
             return Ok(stored);
         }
         // A commit may have followed the first read.
-        let stored = self.read_stored_head(Some(&stored)).await?;
+        let stored = self.read_stored_head(Some(&stored)).boxed().await?;
         if !is_admitted(&stored) {
             return Err(self.create_watermark_error());
         }

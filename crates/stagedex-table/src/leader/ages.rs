@@ -1,14 +1,14 @@
 //! Lower bounds of the ages of objects, for retention and the orphan timeout.
 //!
-//! The store's timestamps survive a change of leader, but stay in the future after a backward step
-//! of the store's clock. The time for which this leader has seen an object unchanged needs no wall
-//! clock, but restarts with each leader. An object is as old as the larger of the two.
+//! The time for which this leader has seen an object unchanged needs no wall clock, but restarts with
+//! each leader. Timestamps survive a change of leader, but a clock can step. So an object is old if
+//! this leader has seen it for long enough, or if both the store's clock and the leaders' say so.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use stagedex_core::Result;
+use stagedex_core::{Result, SharedEnvironment};
 use stagedex_storage::{ObjectInfo, Store};
 
 #[derive(Clone, Copy)]
@@ -24,6 +24,30 @@ fn has_elapsed(modified_time: Duration, start: Duration, end: Duration, age: Dur
     // A whole number of seconds may have been rounded down.
     let rounding = Duration::from_secs((modified_time.subsec_nanos() == 0).into());
     end.saturating_sub(start + rounding) >= age
+}
+
+/// A leader's wall clock, without its forward steps since the start of the term.
+pub(super) struct LeaderClock {
+    environment: SharedEnvironment,
+    start_time: Duration,
+    start_unix_time: Duration,
+}
+
+impl LeaderClock {
+    pub fn new(environment: SharedEnvironment) -> Self {
+        Self {
+            start_unix_time: environment.get_unix_time(),
+            start_time: environment.now(),
+            environment,
+        }
+    }
+
+    /// Whether `age` has elapsed since `write_time`, which any leader took from its wall clock.
+    pub fn has_elapsed(&self, write_time: Duration, age: Duration) -> bool {
+        let steady_time = self.start_unix_time + (self.environment.now() - self.start_time);
+        let now = steady_time.min(self.environment.get_unix_time());
+        now.saturating_sub(write_time) >= age
+    }
 }
 
 /// Whether the object at `path` exists, and is older than `age` on the store's clock.
@@ -72,7 +96,8 @@ impl ObjectAges {
         })
     }
 
-    /// An object that the listing missed counts as new.
+    /// Whether this leader has seen the object for `age`, or the store's clock shows that age. An object
+    /// that the listing missed counts as new.
     pub async fn is_older(&self, store: &Store, path: &str, age: Duration) -> Result<bool> {
         let Some(object) = self.objects.get(path).filter(|_| !age.is_zero()) else {
             return Ok(age.is_zero());

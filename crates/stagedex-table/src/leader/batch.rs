@@ -283,7 +283,7 @@ impl<'a> Batch<'a> {
         let archive = self.trimmed_archive.as_ref().unwrap_or(&previous.archive);
         let spilled = archive.spill(&previous.stored.head, &mut self.head, &mut self.objects);
         let archive = match spilled.or(self.trimmed_archive) {
-            Some(archive) => {
+            Some(mut archive) => {
                 self.head.archive = archive.encode(&mut self.objects);
                 Arc::new(archive)
             }
@@ -356,6 +356,9 @@ impl<'a> Batch<'a> {
             self.latest_error = None;
             self.new_manifests.extend(self.latest.clone());
         } else if self.head.latest.is_none() {
+            if parent.is_some() {
+                self.head.drop_timestamp_ms = context.timestamp_ms;
+            }
             (self.latest, self.latest_error) = (None, None);
         }
         Ok(response)

@@ -12,6 +12,7 @@ use super::TableHandle;
 use super::ages::ObjectAges;
 use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
+use super::keep_alives::{read_write_time, write_keep_alive};
 use super::references::ReferenceCache;
 use crate::format::{
     Checkpoint, is_damage, list_obsolete_checkpoints, map_concurrently, read_listed_head,
@@ -287,7 +288,17 @@ impl Planner<'_> {
             .list_writers()
             .into_iter()
             .map(|(id, path)| async move {
-                let is_unresponsive = self.is_older(&path, stored_timeout).await?;
+                // The keep-alive is read only if its timestamp is old.
+                let mut is_unresponsive =
+                    self.is_older(&path, Duration::ZERO, stored_timeout).await?;
+                if is_unresponsive && !self.ages.was_listed_for(&path, stored_timeout) {
+                    let write_time = read_write_time(&self.table.metadata, &path).await?;
+                    is_unresponsive = self
+                        .table
+                        .context
+                        .clock
+                        .has_elapsed(write_time, stored_timeout);
+                }
                 Ok(is_unresponsive.then_some(id))
             });
         let unresponsive_transactions = map_concurrently(checks).await?.into_iter().flatten();
@@ -303,13 +314,15 @@ impl Planner<'_> {
             (archive.other_outcomes.list_ids(), OUTCOME_RETENTION),
             (archive.build_outcomes.list_ids(), build_retention),
         ] {
-            let expired_count = self.count_older(&chunks, retention).await?;
+            let expired_count = self.count_older_chunks(&chunks, retention).await?;
             plan.expired_outcome_chunks.extend(&chunks[..expired_count]);
         }
         let excess_chunks = archive
             .build_outcomes
             .list_excess_chunks(MAX_BUILD_OUTCOME_BYTES / 2);
-        let expired_count = self.count_older(&excess_chunks, OUTCOME_RETENTION).await?;
+        let expired_count = self
+            .count_older_chunks(&excess_chunks, OUTCOME_RETENTION)
+            .await?;
         plan.expired_outcome_chunks
             .extend(&excess_chunks[..expired_count]);
         let layout = &self.table.metadata.layout;
@@ -350,8 +363,9 @@ impl Planner<'_> {
     async fn start_orphan_timers(&self) -> Result<()> {
         let writers = self.list_writers().into_iter();
         let new_writers = writers.filter(|(_, path)| !self.ages.is_listed(path));
-        let store = &self.table.metadata.store;
-        let writes = new_writers.map(|(_, path)| async move { store.touch_record(&path).await });
+        let metadata = &self.table.metadata;
+        let writes =
+            new_writers.map(|(_, path)| async move { write_keep_alive(metadata, &path).await });
         map_concurrently(writes).await.map(drop)
     }
 
@@ -369,9 +383,14 @@ impl Planner<'_> {
     async fn find_retention_serial(&self) -> Result<u64> {
         let head = &self.snapshot.stored.head;
         let versions: Vec<_> = self.snapshot.archive.iterate_versions(head).collect();
-        let manifests: Vec<_> = versions.iter().map(|version| version.manifest).collect();
+        let layout = &self.table.metadata.layout;
+        let manifests = versions.iter().map(|version| {
+            let write_time = Duration::from_millis(version.timestamp_ms);
+            (layout.get_metadata_path(version.manifest), write_time)
+        });
+        let manifests = Vec::from_iter(manifests);
         let retention = self.table.context.settings.version_retention;
-        let old_versions = &versions[..self.count_older(&manifests, retention).await?];
+        let old_versions = &versions[..self.count_older(manifests, retention).await?];
         let Some(newest) = old_versions.last() else {
             return Ok(0);
         };
@@ -380,8 +399,12 @@ impl Planner<'_> {
         }
         let earlier_swap =
             (old_versions.iter()).rfind(|it| it.manifest.sequence < newest.manifest.sequence);
-        let paths = self.checkpoints.iter().map(|it| it.object.path.clone());
-        let old_count = self.count_older_paths(paths.collect(), retention).await?;
+        // The result is at most `newest`, which is old on the leaders' clocks too.
+        let checkpoints = self
+            .checkpoints
+            .iter()
+            .map(|it| (it.object.path.clone(), Duration::ZERO));
+        let old_count = self.count_older(checkpoints.collect(), retention).await?;
         let checkpoint = self.checkpoints[..old_count].last();
         let serial = checkpoint.map(|it| it.current_serial.min(newest.id.serial()));
         Ok(serial
@@ -389,23 +412,35 @@ impl Planner<'_> {
             .unwrap_or(0))
     }
 
-    async fn count_older(&self, ids: &[ObjectId], age: Duration) -> Result<usize> {
-        let layout = &self.table.metadata.layout;
-        let paths = ids.iter().map(|&id| layout.get_metadata_path(id));
-        self.count_older_paths(paths.collect(), age).await
+    async fn count_older_chunks(&self, ids: &[ObjectId], age: Duration) -> Result<usize> {
+        let (
+            layout,
+            Snapshot {
+                archive, stored, ..
+            },
+        ) = (&self.table.metadata.layout, self.snapshot);
+        let chunks = ids.iter().map(|&id| {
+            (
+                layout.get_metadata_path(id),
+                archive.get_write_time(&stored.head, id),
+            )
+        });
+        self.count_older(chunks.collect(), age).await
     }
 
-    /// Counts the objects that are older than `age`, given `paths` in the order of their writing.
+    /// Counts the objects that are older than `age`, given the path and the leader's write time of each, in
+    /// the order of their writing.
     /// It bisects, because each comparison must ask the endpoint that holds the object.
     /// An object that the listing lacks is new or lost, so it is old only if a later one is.
-    async fn count_older_paths(&self, paths: Vec<String>, age: Duration) -> Result<usize> {
-        let listed: Vec<_> = (paths.into_iter().enumerate())
-            .filter(|(_, path)| age.is_zero() || self.ages.is_listed(path))
+    async fn count_older(&self, objects: Vec<(String, Duration)>, age: Duration) -> Result<usize> {
+        let listed: Vec<_> = (objects.into_iter().enumerate())
+            .filter(|(_, (path, _))| age.is_zero() || self.ages.is_listed(path))
             .collect();
         let (mut low, mut high) = (0, listed.len());
         while low < high {
             let middle = low.midpoint(high);
-            if self.is_older(&listed[middle].1, age).await? {
+            let (path, write_time) = &listed[middle].1;
+            if self.is_older(path, *write_time, age).await? {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -414,7 +449,11 @@ impl Planner<'_> {
         Ok(listed[..low].last().map_or(0, |(index, _)| index + 1))
     }
 
-    async fn is_older(&self, path: &str, age: Duration) -> Result<bool> {
+    /// `write_time` is on the wall clock of the leader that wrote the object.
+    async fn is_older(&self, path: &str, write_time: Duration, age: Duration) -> Result<bool> {
+        if !self.table.context.clock.has_elapsed(write_time, age) {
+            return Ok(self.ages.was_listed_for(path, age));
+        }
         self.ages
             .is_older(&self.table.metadata.store, path, age)
             .await

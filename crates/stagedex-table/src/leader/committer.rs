@@ -374,7 +374,13 @@ impl Committer {
         if let Some((error, id)) = archive.outcome_error.as_ref().zip(head.archive) {
             // Every archived outcome was published before the record was written.
             let path = metadata.layout.get_metadata_path(id);
-            if !is_object_older(&metadata.store, &path, OUTCOME_RETENTION).await? {
+            let write_time = archive.get_last_write_time(head);
+            if !(self
+                .context
+                .clock
+                .has_elapsed(write_time, OUTCOME_RETENTION)
+                && is_object_older(&metadata.store, &path, OUTCOME_RETENTION).await?)
+            {
                 return Err(error.clone());
             }
             tracing::warn!(table = %metadata.table, %error, "discarding damaged outcomes");

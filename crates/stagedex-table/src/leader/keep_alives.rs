@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stagedex_core::Result;
 
 use crate::TransactionId;
-use crate::format::MetadataStore;
+use crate::format::{MetadataStore, is_damage};
 
 /// GCS allows one write a second to an object.
 const MAX_STORED_LAG: Duration = Duration::from_secs(2);
@@ -54,7 +54,7 @@ impl KeepAlives {
         let mut write_time = write_time.lock().await;
         if write_time.is_none_or(|time| time + self.stored_lag < receipt_time) {
             let (path, start_time) = (metadata.layout.get_keep_alive_path(id), environment.now());
-            metadata.store.put_record(&path, &()).await?;
+            write_keep_alive(metadata, &path).await?;
             *write_time = Some(start_time);
         }
         Ok(())
@@ -65,5 +65,19 @@ impl KeepAlives {
         let mut entries = self.entries.lock();
         entries.retain(|_, entry| now.saturating_sub(entry.receipt_time) < self.orphan_timeout);
         ids.retain(|id| !entries.contains_key(id));
+    }
+}
+
+/// Writes the leader's wall-clock time to the keep-alive at `path`.
+pub(super) async fn write_keep_alive(metadata: &MetadataStore, path: &str) -> Result<()> {
+    let write_time = metadata.store.environment().get_unix_time();
+    metadata.store.put_record(path, &write_time).await
+}
+
+/// Returns the time in the keep-alive at `path`, or zero if that is damaged or of an earlier release.
+pub(super) async fn read_write_time(metadata: &MetadataStore, path: &str) -> Result<Duration> {
+    match metadata.store.read_confirmed_payload(path).await {
+        Err(error) if is_damage(&error) => Ok(Duration::ZERO),
+        result => Ok((result?.and_then(|record| record.value.decode().ok())).unwrap_or_default()),
     }
 }

@@ -20,6 +20,7 @@ use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::ages::LeaderClock;
 use self::batch::Snapshot;
 use self::cleanup::CleanupState;
 pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
@@ -66,6 +67,7 @@ struct LeaderContext {
     store: Store,
     epoch: u64,
     leader_id: u64,
+    clock: LeaderClock,
     settings: Settings,
     check_index: Box<IndexCheck>,
     publisher: Arc<dyn Publisher>,
@@ -183,6 +185,7 @@ impl Leader {
         let context = Arc::new(LeaderContext {
             loader: ManifestLoader::new(store.clone()),
             leader_id: store.environment().generate_random(),
+            clock: LeaderClock::new(store.environment().clone()),
             store,
             epoch,
             settings,

@@ -93,6 +93,9 @@ pub struct Head {
     /// drop. An older node may remove it, and the head's own timestamp then counts.
     #[serde(default)]
     pub drop_time: Option<(u64, Duration)>,
+    /// The leader's wall-clock time at the last drop, in milliseconds since the Unix epoch.
+    #[serde(default)]
+    pub drop_timestamp_ms: u64,
     /// The sequence number of the last repair, and a random number that identifies it.
     #[serde(default)]
     pub repair_id: Option<ObjectId>,

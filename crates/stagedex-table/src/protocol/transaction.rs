@@ -108,7 +108,7 @@ pub struct VersionRecord {
     pub operation: Operation,
     /// The build that committed the version, or whose index `auto_index` extended.
     pub build_id: Option<TransactionId>,
-    /// The leader's wall-clock time in milliseconds since the Unix epoch, for display only.
+    /// The leader's wall-clock time in milliseconds since the Unix epoch. It can only delay an expiry.
     pub timestamp_ms: u64,
     pub manifest: ObjectId,
 }

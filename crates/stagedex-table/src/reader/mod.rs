@@ -155,7 +155,8 @@ impl TableReader {
     }
 
     /// If `table` was dropped, returns a serial number that identifies the drop, and for how much longer
-    /// a node without the store may serve the table. That is an upper bound, from the store's clock.
+    /// a node without the store may serve the table. That is an upper bound, unless both the store's
+    /// clock and this node's are ahead.
     pub async fn measure_lease_after_drop(&self, table: &str) -> Result<Option<(u64, Duration)>> {
         let metadata = MetadataStore::new(self.store.clone(), table);
         let stored = metadata.read_head(None).await?;
@@ -173,6 +174,13 @@ impl TableReader {
             }
             None => duration,
         };
+        let drop_time = Duration::from_millis(head.drop_timestamp_ms);
+        let elapsed = self
+            .store
+            .environment()
+            .get_unix_time()
+            .saturating_sub(drop_time);
+        let remaining_duration = remaining_duration.max(duration.saturating_sub(elapsed));
         Ok(Some((head.next_serial, remaining_duration)))
     }
 

@@ -1,6 +1,7 @@
 //! The leader, writers, readers and cleanup on a simulated store, at the default timers.
 
 mod cleanup;
+mod clock_steps;
 mod cluster;
 mod conflicts;
 mod damaged_metadata;

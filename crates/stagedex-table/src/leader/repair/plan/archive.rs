@@ -1,6 +1,7 @@
 //! Rebuilds the archive from the versions and outcomes that other objects still hold.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{BaseKind, Planner};
 use crate::Outcome;
@@ -50,7 +51,8 @@ impl Planner<'_> {
                 build records of versions that have expired or that release 0.4.0 or earlier committed";
             self.report.losses.push(loss.into());
         }
-        let archive = Archive::from_entries(&versions, self.collect_outcomes(), &mut self.objects);
+        let mut archive =
+            Archive::from_entries(&versions, self.collect_outcomes(), &mut self.objects);
         self.head.archive = archive.encode(&mut self.objects);
         self.head.set_retained_serials(serials.into_iter());
     }
@@ -80,8 +82,15 @@ impl Planner<'_> {
             .copied()
             .unwrap_or_default();
         let recovered = self.committed.keys().filter_map(|id| {
-            let outcome = inventory.find_commit(*id)?.outcome.as_ref()?;
-            let is_recent = *inventory.modified_times.get(id)? + OUTCOME_RETENTION >= newest_time;
+            let commit = inventory.find_commit(*id)?;
+            let outcome = commit.outcome.as_ref()?;
+            let write_time = Duration::from_millis(commit.version.timestamp_ms);
+            let is_recent = *inventory.modified_times.get(id)? + OUTCOME_RETENTION >= newest_time
+                || !self
+                    .table
+                    .context
+                    .clock
+                    .has_elapsed(write_time, OUTCOME_RETENTION);
             (is_recent || outcome.transaction.operation.is_listed_build()).then_some(outcome)
         });
         let commits = inventory.manifests.values().flat_map(|it| &it.commit);
