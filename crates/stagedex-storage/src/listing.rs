@@ -1,6 +1,6 @@
 //! Listings, metadata and the store's clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -79,6 +79,27 @@ impl Store {
         };
         self.select_objects(endpoint_index, directory, usize::MAX, &select)
             .await
+    }
+
+    /// Returns the name of each directory directly below `directory`, in order.
+    pub async fn list_directories(&self, directory: &str) -> Result<BTreeSet<String>> {
+        let key = &self.parse_key(directory)?;
+        let listings = self.shared.endpoints.iter().map(|endpoint| async move {
+            let attempt = |timeout| {
+                self.counters.list_count.add(1);
+                self.await_response(
+                    timeout,
+                    endpoint.listing_client.list_with_delimiter(Some(key)),
+                )
+            };
+            let listing = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
+            listing.map_err(|failure| failure.into_error("list", directory))
+        });
+        let listings = try_join_all(listings).await?.into_iter();
+        let paths = listings.flat_map(|listing| listing.common_prefixes);
+        Ok(paths
+            .filter_map(|path| path.filename().map(String::from))
+            .collect())
     }
 
     /// Whether [`Self::list`] would return any object.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, TryStreamExt};
 use futures::future::{OptionFuture, try_join};
+use futures::{FutureExt, TryStreamExt};
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
 
@@ -137,7 +137,10 @@ impl Store {
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
             let check = self.require_record(location.endpoint_index);
-            try_join(response, check).boxed().await.map(|(result, ())| result)
+            try_join(response, check)
+                .boxed()
+                .await
+                .map(|(result, ())| result)
         } else {
             response.await
         };

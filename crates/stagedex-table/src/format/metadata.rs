@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, FORMAT_VERSION, Result, SharedEnvironment};
 use stagedex_storage::{ObjectVersion, Payload, RecordChange, Store, WriteOutcome};
 
-use super::format_1;
+use super::{format_1, list_expected_head_paths, read_expected_head};
 use crate::layout::HEAD_PREFIX;
 use crate::{Head, ObjectId, TableLayout, get_head_name};
 
@@ -47,12 +47,12 @@ fn decode_head(path: &str, payload: &Payload) -> Result<Head> {
     head.map_err(|error| error.with_context(path))
 }
 
-/// Returns the name of every table that is not dropped, in order. One whose head is damaged has its
+/// Returns the name of every table that is not dropped, in order. One whose head is damaged or lost has its
 /// [`get_head_name`] and the error.
 pub(crate) async fn list_table_names(store: &Store) -> Result<Vec<(String, Option<Error>)>> {
-    let paths = list_head_paths(store).await?;
+    let paths = list_expected_head_paths(store).await?;
     let reads = paths.iter().map(|path| async {
-        match read_listed_head(store, path).await {
+        match read_expected_head(store, path).await {
             Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => {
                 Ok(Some((get_head_name(path).into(), Some(error))))
             }

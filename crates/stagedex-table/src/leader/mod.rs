@@ -27,7 +27,7 @@ pub use self::cleanup::{BuildGarbage, CleanupReport, Garbage};
 use self::committer::{Command, Committer, Pending, Reply};
 use self::keep_alives::KeepAlives;
 pub use self::repair::{LeaseCheck, RepairCandidate, RepairOptions, RepairReport, RepairState};
-use crate::format::{MetadataStore, is_damage, list_head_paths, read_listed_head};
+use crate::format::{MetadataStore, is_damage, list_expected_head_paths, read_expected_head};
 use crate::{
     CommitResponse, Fingerprint, Head, IndexCheck, Manifest, ManifestLoader, NoPublisher,
     Operation, Publisher, Settings, TableClient, TableCommand, TableRequest, TableResponse,
@@ -248,12 +248,12 @@ impl Leader {
     /// Returns the path of every table's head. Dropped tables still need cleanup. It reads no head,
     /// so that an unreadable one affects only its table.
     pub async fn list_head_paths(&self) -> Result<Vec<String>> {
-        list_head_paths(&self.context.store).await
+        list_expected_head_paths(&self.context.store).await
     }
 
-    /// Returns the name in the head at `head_path`, or `None` if that head is missing.
+    /// Returns the name in the head at `head_path`, or `None` if no table has been created there.
     pub async fn read_table_name(&self, head_path: &str) -> Result<Option<String>> {
-        let head = read_listed_head(&self.context.store, head_path).await?;
+        let head = read_expected_head(&self.context.store, head_path).await?;
         Ok(head.map(|head| head.name))
     }
 
@@ -375,6 +375,7 @@ impl Leader {
             self.context.check_active()?;
             let metadata = MetadataStore::new(self.context.store.clone(), table);
             let stored = metadata.read_head(None).await?;
+            metadata.check_head_is_not_lost(&stored.head).await?;
             if stored.head.is_unwritten() {
                 stored.head.get_latest()?;
             }

@@ -221,6 +221,7 @@ impl TableReader {
     pub async fn list_versions(&self, table: &str) -> Result<Vec<VersionRecord>> {
         let metadata = &MetadataStore::new(self.store.clone(), table);
         let read = |stored: StoredHead| async move {
+            metadata.check_head_is_not_lost(&stored.head).await?;
             let incarnation = stored.head.get_latest()?.id.incarnation;
             let mut versions = list_versions(metadata, &stored.head).await?;
             versions.retain(|version| version.id.incarnation == incarnation);
@@ -264,6 +265,10 @@ impl TableReader {
         if (is_too_stale || !has_version(&view)) && !view.is_strong {
             view = watcher.wait_for_view(Freshness::Strong).await?;
         }
+        let metadata = &watcher.pins.metadata;
+        metadata
+            .check_head_is_not_lost(&view.loaded.stored.head)
+            .await?;
         if let ReadTarget::Exact(number) = target {
             return self
                 .pin_version(watcher, &view.loaded.stored.head, number)

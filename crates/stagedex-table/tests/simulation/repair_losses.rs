@@ -134,3 +134,45 @@ fn pinned_version_whose_successor_has_expired_outlasts_a_repair_of_the_archive()
         assert!(cluster.is_retained(pinned));
     });
 }
+
+#[test]
+fn table_whose_head_is_lost_is_damaged_and_not_absent() {
+    run_scenario(async |cluster| {
+        let path = cluster.layout.get_head_path();
+        cluster.append_rows(1).await;
+        cluster.run_cleanup().await;
+        cluster.simulation.object_store().remove_object(&path);
+        let (leader, reader) = (
+            cluster.start_leader(create_settings()).leader,
+            cluster.start_reader().1,
+        );
+
+        let expected = ErrorKind::DamagedFile { path: path.clone() };
+        for target in [
+            ReadTarget::Bounded,
+            ReadTarget::Strong,
+            ReadTarget::Exact(1),
+        ] {
+            let result = reader.resolve_version(TABLE, target, MINUTE).await;
+            assert_eq!(get_error_kind(result), expected);
+        }
+        assert_eq!(get_error_kind(reader.list_versions(TABLE).await), expected);
+        assert_eq!(get_error_kind(cluster.try_append("key").await), expected);
+        let tables = reader.list_tables_with_damage().await.unwrap();
+        assert!(
+            matches!(&tables[..], [(name, Some(error))] if name == TABLE && error.kind == expected)
+        );
+        assert_eq!(
+            leader.list_head_paths().await.unwrap(),
+            std::slice::from_ref(&path)
+        );
+        assert_eq!(
+            get_error_kind(leader.read_table_name(&path).await),
+            expected
+        );
+
+        let result = reader.resolve_version("other", ReadTarget::Strong, MINUTE);
+        assert_eq!(get_error_kind(result.await), ErrorKind::NotFound);
+        cluster.repair_table(None).await;
+    });
+}
