@@ -317,7 +317,7 @@ impl Store {
         self.touch_object(&self.locate(path)?, object).await
     }
 
-    fn encode_unconditional(&self, path: &str, payload: Payload) -> Bytes {
+    pub(crate) fn encode_unconditional(&self, path: &str, payload: Payload) -> Bytes {
         let envelope = Envelope {
             write_id: self.environment().generate_random(),
             condition_hash: 0,
@@ -476,7 +476,7 @@ impl Store {
     }
 }
 
-fn create_put_mode(expected: Option<&ObjectVersion>) -> PutMode {
+pub(crate) fn create_put_mode(expected: Option<&ObjectVersion>) -> PutMode {
     expected.map_or(PutMode::Create, |version| {
         PutMode::Update(UpdateVersion {
             e_tag: version.etag.clone(),
@@ -499,11 +499,12 @@ fn decide_outcome(
         Some(record) if record.value.condition_hash == written.condition_hash => {
             WriteOutcome::Refused
         }
-        _ if may_be_applied => WriteOutcome::Unknown(Error::unavailable(format!(
-            "a write of {:?} got no response, and the record has been replaced since",
+        None if !may_be_applied => WriteOutcome::Refused,
+        // A status has no checksum, so not even a 412 shows that the write was not applied.
+        _ => WriteOutcome::Unknown(Error::unavailable(format!(
+            "a write of {:?} was not confirmed, and the record has been replaced since",
             location.path
         ))),
-        _ => WriteOutcome::Refused,
     }
 }
 

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::Result;
 use tokio::sync::Semaphore;
 
+use crate::record::create_put_mode;
+use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
 use crate::store::{Location, RESERVED_DIRECTORY};
 use crate::{ObjectVersion, Payload, Record, Store, WriteOutcome};
 
@@ -125,8 +127,14 @@ impl Store {
         };
         for expected in [None, Some(&wrong_version)] {
             let payload = Payload::encode(&ProbeStatus::default());
-            let write = self.write_conditionally(location, payload, expected);
-            if write.await? != WriteOutcome::Refused {
+            let (object, mode) = (
+                self.encode_unconditional(location.path, payload),
+                create_put_mode(expected),
+            );
+            let attempt =
+                |timeout| self.send_put(location, object.clone().into(), mode.clone(), timeout);
+            let result = self.retry(SMALL_REQUEST_TIMEOUT, attempt).await;
+            if !matches!(result, Err(Failure::ConditionFailed)) {
                 return Ok(false);
             }
         }

@@ -641,13 +641,11 @@ async fn status_304_is_checked_against_its_etag() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "H51")]
 async fn replaced_write_with_a_damaged_412_is_not_refused() {
     check_replaced_write(412).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "H51")]
 async fn replaced_write_with_a_damaged_409_is_not_refused() {
     check_replaced_write(409).await;
 }
@@ -661,7 +659,10 @@ async fn check_replaced_write(damaged_status: u16) {
     state.lock().next_content = Some(other_content);
     state.lock().damaged_status = Some(damaged_status);
     let outcome = store.update_record("head", &1_u32, &version).await;
-    assert_ne!(outcome, Ok(WriteOutcome::Refused), "H51");
+    assert!(
+        matches!(outcome, Ok(WriteOutcome::Unknown(_))),
+        "{outcome:?}"
+    );
 }
 
 #[tokio::test]
