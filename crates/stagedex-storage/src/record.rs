@@ -350,7 +350,11 @@ impl Store {
         location: &Location<'_>,
         known_version: Option<&ObjectVersion>,
     ) -> Result<RecordChange<Envelope>> {
-        confirm_damage(|| self.download_envelope(location, known_version)).await
+        // The box keeps the futures of all readers within the compiler's limit on depth.
+        Box::pin(confirm_damage(|| {
+            self.download_envelope(location, known_version)
+        }))
+        .await
     }
 
     async fn download_envelope(

@@ -136,7 +136,7 @@ impl Store {
         let response = self.await_response(timeout, request);
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
-            let check = self.require_record(location.endpoint_index);
+            let check = self.require_record(location.endpoint_index).boxed();
             try_join(response, check)
                 .boxed()
                 .await

@@ -58,9 +58,8 @@ impl MetadataStore {
         };
         let path = self.layout.get_head_path();
         // The head may be missing only because its endpoint has restarted without its volume.
-        self.store
-            .check_endpoint(self.store.select_endpoint(&path))
-            .await?;
+        let endpoint_index = self.store.select_endpoint(&path);
+        self.store.check_endpoint(endpoint_index).await?;
         self.store.write_unique_record(&path, &head, expected).await
     }
 }

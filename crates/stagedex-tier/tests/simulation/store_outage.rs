@@ -230,3 +230,21 @@ fn unreadable_record_of_an_unknown_node_delays_a_drop_until_it_expires() {
         assert!(simulation.object_store().get_object(&path).is_none());
     });
 }
+
+#[test]
+fn record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps() {
+    run_scenario(async |cluster, _| {
+        let (simulation, cut_off) = (&cluster.simulation, cluster.get_node(0));
+        cut_off.node.shift_wall_clock(86_400);
+        simulation.sleep(70 * SECOND).await;
+        cut_off.node.set_nodes_reachable(false);
+        cut_off.node.set_store_reachable(false);
+        simulation.object_store().set_clock_offset(3600 * SECOND);
+        let peers = cluster.get_node(1).tier.peers().clone();
+        let unconfirmed_urls = peers.confirm_drop(TABLE, 60 * SECOND).await.unwrap();
+        assert!(cut_off.tier.peers().is_registered());
+        assert_eq!(unconfirmed_urls.len(), 1);
+        let unconfirmed_urls = peers.confirm_drop(TABLE, 400 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed_urls, [].into());
+    });
+}

@@ -1,0 +1,22 @@
+# L115: a forward step of the store's clock ended retentions early
+
+Found by an independent test by a model.
+
+**Symptom.** After a step of 3 hours, 431 of 500 repeated appends were stored twice. One of 8 days expired versions of seconds ago. One of 10 minutes let a name be reused while a cut-off node served the dropped table.
+
+**Cause.** The store's timestamps alone could prove an age. The orphan timeout, the discarding of damaged outcomes and a repair's choice of keys had the same mistake.
+
+| Option | Verdict |
+| --- | --- |
+| Only monotonic time, added up in the head | An idle table would need swaps, and time without a leader would not count. |
+| Compare the store's timestamp with the leader's clock | It misses the usual step, which corrects a clock that was behind. |
+| Detect steps within a term | It misses a step at a change of leader. |
+| **Record the writer's wall clock, and require both ages** | Chosen |
+
+**Fix.** An object is old if this process has seen it unchanged for that long, or if both the store's clock and the nodes' say so. Versions already had the leader's time; chunks of outcomes, keep-alives, drops and the records of query nodes now have one. A leader ignores forward steps of its own clock during its term, which covers a store on the same machine.
+
+**Left.** A step of the store's and the coordinators' clocks together, with a change of leader, looks exactly like downtime. A new leader still measures `staged_timeout_ms` on the store's clock alone; that aborts a build, and deletes no confirmed data. So does a node for an unreadable record of another.
+
+**Tests.** table: `clock_steps.rs`; tier: `record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps`.
+
+**Cost.** If a leader's clock is behind its predecessor's, an expiry is late by that difference, and at most until it has watched the whole age itself. The archive record has one more entry for each chunk of outcomes.
