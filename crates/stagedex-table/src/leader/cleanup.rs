@@ -451,11 +451,10 @@ impl Planner<'_> {
 
     /// `write_time` is on the wall clock of the leader that wrote the object.
     async fn is_older(&self, path: &str, write_time: Duration, age: Duration) -> Result<bool> {
-        if !self.table.context.clock.has_elapsed(write_time, age) {
-            return Ok(self.ages.was_listed_for(path, age));
-        }
-        self.ages
-            .is_older(&self.table.metadata.store, path, age)
-            .await
+        let TableHandle {
+            context, metadata, ..
+        } = self.table;
+        Ok(self.ages.is_older(&metadata.store, path, age).await?
+            && (self.ages.was_listed_for(path, age) || context.clock.has_elapsed(write_time, age)))
     }
 }

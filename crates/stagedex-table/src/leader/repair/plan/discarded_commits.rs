@@ -22,15 +22,21 @@ impl Planner<'_> {
                 traced_ids.insert(id);
             }
         }
+        // A manifest of format 1 or 2 does not name its transaction, so all earlier ones look untraced.
+        let is_legacy = inventory.find_commit(source.id).is_none();
+        let last_legacy_id = traced_ids.last().copied().filter(|_| is_legacy);
         let ids = inventory.writer_ids.difference(&traced_ids).copied();
-        ids.filter(|&id| !self.base.is_closed(id)).collect()
+        ids.filter(|&id| !self.base.is_closed(id) && Some(id) > last_legacy_id)
+            .collect()
     }
 
     /// Returns an upper bound of the commits by `untraced_ids`, and by the transactions without files
     /// that opened between the last traced one and them.
     pub(super) fn bound_commit_count(&self, untraced_ids: &[TransactionId]) -> u64 {
         let commits = self.inventory.manifests.values().flat_map(|it| &it.commit);
-        let traced_ids = commits.flat_map(|commit| commit.transaction);
+        let writer_ids = self.inventory.writer_ids.iter().copied();
+        let traced_ids = (commits.flat_map(|commit| commit.transaction))
+            .chain(writer_ids.filter(|id| Some(id) < untraced_ids.first()));
         let first_number =
             (traced_ids.map(|id| id.number + 1)).fold(self.base.next_transaction_number, u64::max);
         let earlier_count = untraced_ids.partition_point(|id| id.number < first_number);
