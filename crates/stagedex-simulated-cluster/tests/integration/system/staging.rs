@@ -76,5 +76,12 @@ async fn query_staged_build(world: Arc<World>, id: TransactionId) {
         });
         Ok(())
     };
-    lease.protect(query).await.expect("promises 4 and 5");
+    let result = lease.protect(query).await;
+    // The faults may damage a staged file while its build runs further tasks.
+    if let Err(ErrorKind::DamagedFile { path }) = result.as_ref().map_err(|error| &error.kind)
+        && world.model.lock().damaged_paths.contains(path.as_str())
+    {
+        return;
+    }
+    result.expect("promises 4 and 5");
 }
