@@ -20,6 +20,8 @@ A task's first loss is retried at once. Each later one is judged after 250 ms, w
 
 After three such losses the task is **isolated**: it gets a worker to itself, and its build starts nothing else. The other bad tasks then stop ending workers, while a preemption goes on, and now hits idle workers, which clears the whole build. Two isolated attempts that end their workers in an otherwise quiet fleet fail the build. An attempt that outlives twice the longest lost one clears its task.
 
+A task is a suspect from its first loss. When that took two, each new task of a bad stage cleared the others twice, and one of 30 seeds ended 331 workers. With one, 100 seeds stay within the test's 320. The table below was measured with two.
+
 The counts are the leader's memory, so a successor starts again. An isolated task of `auto_index` waits for a worker instead of running in the leader. If fewer than four workers existed and none returns, the leader still runs it.
 
 ## Measured

@@ -32,7 +32,7 @@ const JUDGMENT_DELAY: Duration = Duration::from_millis(250);
 
 /// A task with this many losses is a suspect, as is each of a build that has an isolated task. The
 /// disconnect of a worker that has only suspects clears no task, or they would clear each other.
-const SUSPECT_LOSS_COUNT: u32 = 2;
+const SUSPECT_LOSS_COUNT: u32 = 1;
 
 const MAX_NAMED_INPUT_COUNT: usize = 8;
 
