@@ -99,3 +99,14 @@ def test_rebuild_with_faults_appends_a_competing_build_and_queries(tmp_path: Pat
     rows = {line.split(" | ")[0]: line for line in breakdown.splitlines()}
     assert f"| all tasks ({rebuild['attempt_outcomes']['accepted']})" in rows, breakdown
     assert "store reads" in rows["| all tasks"] and "compute" in rows["| Whole run"], breakdown
+
+
+def test_stripe_is_an_orphan_only_without_its_file(monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "benchmarks")
+    from fleet.checks import list_orphans
+
+    prefix = "data/tables/products/files"
+    referenced = {f"{prefix}/0a/3-ff/a1-model"}
+    stripes = {f"{prefix}/1b/3-ff/a1-model-stripe-0", f"{prefix}/2c/3-ff/a1-model-v2-stripe-1"}
+    orphans = [f"{prefix}/3d/3-ff/a2-model-stripe-0", f"{prefix}/4e/3-ff/a1-model"]
+    assert list_orphans(referenced | stripes | set(orphans), referenced) == orphans
