@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Fragment, FragmentId, Result, Segment};
+use stagedex_core::{Error, Fragment, FragmentId, Result, Segment};
 
+use super::archive::is_damage;
 use super::deletion_log::DeletionEntry;
 use super::fragment_chunks::StoredFragments;
 use super::manifest_record::{CommitRecord, IndexRecord, ManifestRecord};
@@ -16,6 +18,25 @@ use crate::{
 };
 
 type SegmentsById = BTreeMap<SegmentId, Arc<Segment>>;
+
+/// Moves damage into the inner result, so that it does not cancel the reads beside it.
+fn defer_damage<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(error) if !is_damage(&error) => Err(error),
+        result => Ok(result),
+    }
+}
+
+/// Fails with the kind of the first of `errors`, and the messages of all.
+fn join_errors<'a>(mut errors: impl Iterator<Item = &'a Error>) -> Result<()> {
+    let Some(mut joined) = errors.next().cloned() else {
+        return Ok(());
+    };
+    joined
+        .message
+        .extend(errors.flat_map(|it| ["; ", &it.message]));
+    Err(joined)
+}
 
 /// A manifest without the fragments and the segments that it shares with a base manifest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,14 +192,20 @@ impl StoredManifest {
             .iterate_segment_chunks()
             .filter(|&(id, _)| cached.and_then(|cached| cached.get_segment(id)).is_none())
             .map(|(id, chunk)| async move {
-                Ok((id, Arc::new(metadata.read_segment_chunk(chunk).await?)))
+                let segment = defer_damage(metadata.read_segment_chunk(chunk).await)?;
+                Ok(segment.map(|segment| (id, Arc::new(segment))))
             });
         let reads = try_join(
-            Self::load_fragments(metadata, id, &record, cached),
+            Self::load_fragments(metadata, id, &record, cached).map(defer_damage),
             map_concurrently(segment_reads),
         );
         let (fragments, segments) = reads.await?;
-        let segments = SegmentsById::from_iter(segments);
+        let errors = segments.iter().filter_map(|it| it.as_ref().err());
+        join_errors(fragments.as_ref().err().into_iter().chain(errors))?;
+        let (fragments, segments) = (
+            fragments?,
+            segments.into_iter().collect::<Result<SegmentsById>>()?,
+        );
         let mut stored = Self::assemble_manifest(id, &record, fragments, &segments, cached)
             .expect("every segment that `cached` lacks was read");
         if !record.chunk_hashes.is_empty() {
