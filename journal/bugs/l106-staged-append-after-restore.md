@@ -11,4 +11,6 @@ staged, and its publication doubled the day's rows.
 build. The commit and staged queries check that themselves. An import that publishes itself remains an append request: it is
 ordered after a restore that it overlaps.
 
+A restore of only the indexes ends it too, as it ends every build, although no row can have returned.
+
 **Test.** `test_staged_append_ends_when_its_rows_may_have_returned`.

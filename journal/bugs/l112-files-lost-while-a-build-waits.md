@@ -19,6 +19,9 @@ deletion files. A small staged build noticed a lost index file, and failed inste
 3. The log entry `Unseal` permits invalidation again. The seal exists so that no file of a delayed commit or of a staged query is
    swept, so the unsealed attempts are retained until the build ends. A build that was not staged still fails after its seal.
 
+An independent test found that a task of a later round, which reads a sealed output, still failed the build. So each round of a
+staged build now starts with `Unseal` (`test_task_of_a_later_round_has_its_lost_input_recomputed`).
+
 A file can always be lost between its last check and the swap. That window is now seconds, not days.
 
 **Tests.** `test_replacement_writes_a_lost_deletion_file_again`, `test_data_file_that_is_damaged_while_staged_is_written_again`,

@@ -278,15 +278,15 @@ impl<'a> Driver<'a> {
         if plans.is_empty() {
             return Ok(false);
         }
+        // A task of the round may find a file of a sealed job lost.
+        self.unseal_staged_jobs().await?;
         self.log_entry(LogEntry::Plan(plans)).await.map(|()| true)
     }
 
     /// Invalidates the tasks that wrote the files of `damage`. Fails for a file that cannot be
     /// recomputed: one of the table, or a sealed one of a build that was not staged.
     pub async fn invalidate_files(&mut self, damage: Vec<Error>) -> Result<()> {
-        if self.find_staging().is_some() {
-            self.log_entry(LogEntry::Unseal).await?;
-        }
+        self.unseal_staged_jobs().await?;
         for error in damage {
             if !self
                 .term
@@ -304,6 +304,13 @@ impl<'a> Driver<'a> {
             return Ok(());
         }
         self.log_entry(LogEntry::Seal).await
+    }
+
+    async fn unseal_staged_jobs(&mut self) -> Result<()> {
+        if self.find_staging().is_none() || !self.logged.is_job_sealed(0) {
+            return Ok(());
+        }
+        self.log_entry(LogEntry::Unseal).await
     }
 
     async fn log_entry(&mut self, entry: LogEntry) -> Result<()> {

@@ -106,3 +106,15 @@ def test_leader_checks_the_files_of_a_staged_build_without_workers(testbed):
     testbed.coordinator.restart()
     testbed.start_thread(job.publish)
     assert wait_for_end(job)["state"] == "committed"
+
+
+def test_task_of_a_later_round_has_its_lost_input_recomputed(testbed, node):
+    table = node.create_table(create_rows([0]))
+    source = upload_source(testbed, "day", create_rows(range(1, 100)))
+    job = table.import_parquet(source, publish="manual")
+    assert job.wait()["state"] == "staged"
+    for key in list_build_files(testbed, job, ".parquet"):
+        testbed.open_bucket().delete_file(key)
+    table.create_index(TextIndex("title")).wait()
+    assert job.publish()["state"] == "committed"
+    assert list_keys(table) == list(range(100))
