@@ -12,6 +12,9 @@ Found by an independent test by a model.
 Giving a shared term to only one of its words is simpler than the matching, but `blick bluck` would then miss `black block`.
 Under `or`, such a term still scores for both words.
 
+**Open.** A prefix keeps its 50 most frequent completions in the whole table, so a filter or another required word can exclude all of
+them. Choosing among the selected rows means reading the list of every completion, for every page alike. That was not tried.
+
 **Tests.** `test_ranking_rules.py`, and the oracle of the differential test, which tries every assignment.
 
-**Cost.** An `and` query whose words share an alternative reads those words' lists twice.
+**Cost.** Under `and`, `tv television` needs two tokens even if the words are synonyms. An `and` query whose words share an alternative reads those words' lists twice.

@@ -10,7 +10,10 @@ Found by independent tests by a model.
 
 Only the joined term changes, so `1/2` still finds `1/2in`. Making every fraction one word was rejected: `1/2` would then need
 its own rule for dates, and `22 caliber` would miss `.22 caliber`. A slash also separates two quantities, as in `110/220V` and
-`3/32GB`. So a fraction must be reduced and below 1, have a denominator of 3 or a power of two, and no unit of data.
+`3/32GB`. So a fraction must be reduced and below 1, have a denominator of 3 or a power of two, and a unit that is written so.
+
+An independent test of the first fix found two regressions. It took the end of `1/2/3m` and `13/16A` for a fraction, and the prefix
+`1/2i` completed to nothing. `last_of_several_sizes_is_no_fraction` and `test_prefix_inside_the_unit_of_a_fraction` cover them.
 
 `500ml` still finds `1 500 ml`, which may as well be one bottle of 500 ml.
 

@@ -46,6 +46,7 @@ mod text_ranking;
 mod vector_key;
 
 pub use api::*;
+pub use collector_api::parse_facet_bound;
 pub use cost::Cost;
 pub use describe::{describe_column, describe_manifest, find_calibration, get_indexed_columns};
 pub use output::{OutputFormat, QueryOutput};

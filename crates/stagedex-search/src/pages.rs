@@ -41,12 +41,17 @@ impl PageWindows {
         let min_candidate_count = match (vector.index_position, &plan.source.text) {
             _ if request.candidate_count.is_some() || !plan.needs_ranking() => return None,
             (None, None) if !has_fixed_matches => return None,
-            (Some(_), None) if !request.has_boosts() => *limit,
+            (Some(_), None) if !request.has_boosts() && offset.is_multiple_of(*limit) => *limit,
+            (Some(_), None) if !request.has_boosts() => offset + limit,
             _ => MIN_FUSED_ROW_COUNT.max(*limit),
         };
-        let window_length = min_candidate_count / limit * limit;
+        let window_length = if min_candidate_count == offset + limit {
+            min_candidate_count
+        } else {
+            min_candidate_count / limit * limit
+        };
         let totals_candidate_count = Some(plan.source.candidate_count)
-            .filter(|&count| request.has_totals() && count > min_candidate_count);
+            .filter(|&count| request.has_totals() && count != min_candidate_count);
         let needs_windows = totals_candidate_count.is_some()
             || offset + limit > window_length
                 && (offset.is_multiple_of(*limit) || has_fixed_matches);

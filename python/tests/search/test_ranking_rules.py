@@ -130,7 +130,7 @@ def test_totals_do_not_change_the_rows_of_a_vector_page(table):
     table.add(pa.table({"id": np.arange(100_000), "embedding": embeddings}))
     table.create_index(VectorIndex("embedding")).wait()
     for vector in vectors[:600]:
-        for offset in (0, 24):
+        for offset in (0, 10, 24):
             query = table.search(vector).limit(24).offset(offset)
             result = query.count().execute()
             assert (result.rows["id"], result.match_count) == (query.to_arrow()["id"], 100)
@@ -141,3 +141,19 @@ def test_highlight_after_an_elongation_inside_a_composed_letter(table):
         [{"id": 1, "title": "\u0130\u0640\u0307 red shoes for running on long mountain trails"}]
     )
     assert table.search("red").highlight("title").execute().highlights == [{"title": [[4, 7]]}]
+
+
+def test_facet_bound_of_the_command_line_keeps_all_digits(cluster, table):
+    prices = pa.array(["1000", "1000.000000000000000000001"]).cast(pa.decimal128(30, 21))
+    table.add(pa.table({"id": [1, 2], "price": prices}))
+    flags = ["--facets=price=1000.000000000000000000001", "--json"]
+    result = json.loads(cluster.run_command("query", table.name, *flags))
+    assert [it["count"] for it in result["facets"][0]] == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("text", "title"), [("pipe 1/2i", "pipe 1/2in"), ("lead .5c", "lead .5cm")]
+)
+def test_prefix_inside_the_unit_of_a_fraction(table, text, title):
+    create_titles(table, ["pipe 1/2in", "lead .5cm", "pipe 3/4in"])
+    assert list_values(table.search().text(text, operator="and", prefix=True)) == [title]

@@ -49,12 +49,15 @@ struct TermRule {
     /// The term and its synonyms.
     exact_terms: BTreeSet<String>,
     max_edits: u8,
-    is_prefix: bool,
+    /// Empty unless the term is completed.
+    prefixes: Vec<String>,
 }
 
 impl TermRule {
     fn needs_vocabulary(&self) -> bool {
-        self.is_prefix || self.max_edits > 0 || self.exact_terms.len() > MAX_ALTERNATIVE_COUNT
+        !self.prefixes.is_empty()
+            || self.max_edits > 0
+            || self.exact_terms.len() > MAX_ALTERNATIVE_COUNT
     }
 
     /// Passes the index and the cost of each alternative to `visit`, possibly several times.
@@ -76,18 +79,38 @@ impl TermRule {
                 visit(index, 0);
             }
         }
-        if !self.term.starts_with(initial) {
-            return;
-        }
-        if self.is_prefix {
+        for prefix in self.prefixes.iter().filter(|it| it.starts_with(initial)) {
             vocabulary
-                .find_prefix(self.term.as_bytes())
+                .find_prefix(prefix.as_bytes())
                 .for_each(|index| visit(index, PREFIX_COST));
         }
-        if self.max_edits > 0 {
+        if self.max_edits > 0 && self.term.starts_with(initial) {
             visit_near_terms(vocabulary, &self.term, self.max_edits, visit);
         }
     }
+}
+
+/// Returns the last `term` of `text`, and its spelling in a fraction whose unit is still being typed: the
+/// rows with `1/2in` have no term that starts with `2i`.
+fn list_prefixes(text: &str, term: &str) -> Vec<String> {
+    let (text, is_digit) = (text.trim_end().to_lowercase(), |it: char| {
+        it.is_ascii_digit()
+    });
+    let is_quantity = term.starts_with(is_digit) && !term.ends_with(is_digit);
+    let before = text
+        .strip_suffix(term)
+        .filter(|_| is_quantity)
+        .unwrap_or_default();
+    let numerator = before
+        .strip_suffix('/')
+        .and_then(|it| it.rsplit(|it| !is_digit(it)).next());
+    let fraction = numerator.map(|numerator| format!("{numerator}/{term}"));
+    let decimal = before.ends_with('.').then(|| format!("0.{term}"));
+    [term.to_owned()]
+        .into_iter()
+        .chain(fraction)
+        .chain(decimal)
+        .collect()
 }
 
 impl TermExpansion {
@@ -129,7 +152,10 @@ impl TermExpansion {
                 term: term.clone(),
                 exact_terms: [term.clone()].into(),
                 max_edits: max_edits.min(options.max_edits),
-                is_prefix: prefixes.contains(term),
+                prefixes: match prefixes.contains(term) {
+                    true => list_prefixes(text, term),
+                    false => Vec::new(),
+                },
             }
         };
         let mut rules = Vec::from_iter(query.terms.iter().map(create_rule));
@@ -225,7 +251,7 @@ impl<'a> AlternativeCounter<'a> {
             .iter()
             .filter(|rule| rule.needs_vocabulary());
         let initials = rules
-            .flat_map(|rule| &rule.exact_terms)
+            .flat_map(|rule| rule.exact_terms.iter().chain(&rule.prefixes))
             .filter_map(|term| term.chars().next());
         Self {
             expansion,

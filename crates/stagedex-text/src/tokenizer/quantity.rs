@@ -61,7 +61,7 @@ impl Quantity {
         let before = &text[..find_offset(text, run)];
         let [number, unit] = self.split_run(run).map(remove_separators);
         let fraction = match before.strip_suffix('.') {
-            Some(rest) => (!rest.ends_with(|it: char| it == '.' || it.is_alphanumeric()))
+            Some(rest) => (!rest.ends_with(|it: char| ".)]".contains(it) || it.is_alphanumeric()))
                 .then_some(Fraction::Point),
             None => parse_numerator(before, &number, &unit).map(Fraction::Numerator),
         };
@@ -91,7 +91,7 @@ impl Quantity {
 }
 
 /// Returns the numerator at the end of `before`, if it forms a common fraction with `denominator`. A slash
-/// also separates two quantities, as in `110/220V` and `3/32GB`.
+/// also separates quantities, as in `13/16A`, `3/32GB` and `1/2/3m`.
 fn parse_numerator(before: &str, denominator: &str, unit: &str) -> Option<u8> {
     let before = before.strip_suffix(['/', '\u{2044}'])?;
     let rest = before.trim_end_matches(is_digit);
@@ -101,8 +101,11 @@ fn parse_numerator(before: &str, denominator: &str, unit: &str) -> Option<u8> {
     );
     let is_reduced = denominator == 3 || denominator.is_power_of_two() && numerator % 2 == 1;
     let is_fraction = is_reduced && (1..denominator).contains(&numerator);
-    (is_fraction && !rest.ends_with(char::is_alphanumeric) && !is_data_unit(unit))
-        .then_some(numerator)
+    let is_continued = rest.ends_with(|it: char| it == '/' || it.is_alphanumeric())
+        || rest
+            .strip_suffix(is_decimal_separator)
+            .is_some_and(|it| it.ends_with(is_digit));
+    (is_fraction && !is_continued && is_fractional_unit(unit)).then_some(numerator)
 }
 
 /// Returns the byte offset of `slice` in `text`.
@@ -148,29 +151,31 @@ pub fn is_number(word: &str) -> bool {
     word.starts_with(is_digit) && word.chars().all(is_in_number)
 }
 
+/// Whether sizes in the unit `word` are commonly written as fractions.
 #[rustfmt::skip]
-fn is_data_unit(word: &str) -> bool {
+fn is_fractional_unit(word: &str) -> bool {
     matches!(
         word,
-        "bit" | "kb" | "mb" | "gb" | "tb" | "pb" | "kib" | "mib" | "gib" | "tib"
-            | "кб" | "мб" | "гб" | "тб"
+        "in" | "inch" | "inches" | "ft" | "yd" | "l" | "qt" | "gal" | "oz" | "lb" | "lbs" | "kg"
+            | "hp"
     )
 }
 
 /// `word` is normalized. Any change of these lists is a new tokenizer version.
 #[rustfmt::skip]
 pub fn is_unit(word: &str) -> bool {
-    is_data_unit(word) || matches!(
+    matches!(
         word,
         "nm" | "μm" | "mm" | "cm" | "dm" | "m" | "km" | "in" | "inch" | "inches" | "ft" | "yd"
             | "mm2" | "cm2" | "m2" | "ft2" | "cm3" | "m3"
             | "ml" | "cl" | "dl" | "l" | "cc" | "qt" | "gal"
             | "μg" | "mcg" | "mg" | "g" | "kg" | "t" | "oz" | "lb" | "lbs"
+            | "bit" | "kb" | "mb" | "gb" | "tb" | "pb" | "kib" | "mib" | "gib" | "tib"
             | "kbps" | "mbps" | "gbps" | "hz" | "khz" | "mhz" | "ghz" | "rpm" | "fps"
             | "mv" | "v" | "kv" | "ma" | "a" | "mah" | "ah" | "mw" | "w" | "kw" | "wh" | "kwh"
             | "hp" | "btu" | "ω" | "ohm" | "μf" | "uf" | "db" | "lm" | "k" | "bar" | "psi"
             | "ms" | "min" | "h" | "hr" | "p" | "px" | "mp" | "dpi" | "pc" | "pcs" | "pk" | "pack"
-            | "мм" | "см" | "м" | "км" | "мл" | "л" | "мг" | "г" | "кг"
+            | "мм" | "см" | "м" | "км" | "мл" | "л" | "мг" | "г" | "кг" | "кб" | "мб" | "гб" | "тб"
             | "гц" | "мгц" | "ггц" | "в" | "вт" | "квт" | "мач" | "шт"
     )
 }

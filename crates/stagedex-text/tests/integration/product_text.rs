@@ -252,6 +252,19 @@ fn quantity_does_not_find_the_end_of_a_fraction() {
 }
 
 #[test]
+fn last_of_several_sizes_is_no_fraction() {
+    for (text, query) in [
+        ("1/2/3in", "3in"),
+        ("0.5/1/2l", "2l"),
+        ("1.5/16oz", "16oz"),
+        ("13/16A", "16A"),
+        ("rope (black).5m", "5m"),
+    ] {
+        assert_found("default", text, query);
+    }
+}
+
+#[test]
 fn ngrams_find_a_quantity_in_a_hyphenated_word() {
     for text in ["5-m-Kabel", "Kabel-5-m", "USB-5-m-Kabel"] {
         assert_found("ngram3", text, "5m");

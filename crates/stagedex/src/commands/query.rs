@@ -287,7 +287,8 @@ fn parse_vector(text: &str) -> Result<Box<[f32]>, String> {
 
 /// A bound that is no JSON number, boolean or string is a string.
 fn parse_facet(text: &str) -> Result<FacetRequest, String> {
-    let parse_bound = |bound: &str| serde_json::from_str(bound).unwrap_or_else(|_| bound.into());
+    let parse_bound =
+        |bound: &str| stagedex_search::parse_facet_bound(bound).unwrap_or_else(|_| bound.into());
     let (column, limit, bounds) = match (text.split_once('='), text.rsplit_once(':')) {
         (Some((column, bounds)), _) => (
             column,
