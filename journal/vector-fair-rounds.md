@@ -29,3 +29,34 @@ Skipping the leaves without a selected row would need an exact test of every ope
 | No rule for near leaves | The same recall on four hard tables, for up to 17% more bytes. |
 | No rule for appended rows | 15 or 50 selected rows of an appended source had 0.85 to 0.94. They are hits only through their common offset, so they are spread over the whole order, while the 60 near rows are mostly built rows that converge. With the rule: 0.997. |
 
+## Generated cases
+
+`stagedex-recall-gate --generate FIRST LAST` draws a geometry, an append, a deletion and three filters from each seed, with every metric, 1 to 8 shards, and 150,000 to 3 million rows of 8 to 768 dimensions. A measurement is one kind of query under one filter.
+
+| Seeds | Search | Measurements | Under 0.95 | Lowest | Queries without a true hit |
+| --- | --- | --: | --: | --: | --: |
+| 1 to 24, 150 queries each | 0.5.0 | 288 | 9, in 4 seeds | 0.752 | 0.15% |
+| 2001 to 2200, 200 queries each | This one | 2,523 | 0 | 0.956 | 0.002% |
+
+Seeds 1 to 80 chose the constants. 136 seeds from 1001 then had no measurement under 0.95, but their lowest, 0.952, led to the rule for appended rows. Seeds from 2001 were first run on the final search.
+
+## Cost
+
+`measure_shard` in a release build, 400 queries, on an index of 0.5.0. Both programs shared one core of a busy machine. A time is the median of three runs, which differ by up to a quarter. Cells are recall; MB; CPU milliseconds.
+
+| Rows that the filter keeps | 8M x 768, 0.5.0 | Now | 10M x 64, 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| All | 0.974; 5.3; 1.57 | 0.976; 5.4; 1.82 | 0.982; 3.0; 0.82 | 0.982; 3.0; 0.97 |
+| 13% | 0.981; 8.1; 2.11 | 0.981; 8.1; 2.56 | 0.986; 5.4; 1.32 | 0.984; 5.1; 1.60 |
+| 3.3% | 0.983; 8.0; 2.39 | 0.984; 8.1; 3.18 | 0.986; 6.7; 1.59 | 0.985; 6.3; 1.74 |
+| 1% | 0.980; 8.9; 2.16 | 0.981; 8.9; 2.36 | 0.988; 4.3; 1.13 | 0.987; 4.1; 1.34 |
+| 0.27% | 0.991; 7.7; 1.97 | 0.990; 7.6; 2.40 | 0.992; 3.7; 1.22 | 0.991; 3.5; 1.62 |
+| 0.067% | 0.988; 5.3; 1.72 | 0.988; 5.1; 1.63 | 0.994; 3.3; 1.52 | 0.994; 3.3; 2.06 |
+| 0.013% | 0.991; 2.6; 0.66 | 0.991; 2.5; 0.68 | 0.996; 0.1; 0.18 | 0.996; 0.1; 0.19 |
+
+The bytes stay, but the aim of 10% more time is missed: 16% without a filter, and up to a third with one. No function has most of it. The largest parts are the work for each leaf in `scan_ranges`, the prefilter's tests of the sample, the candidates beyond the bound, and the second order of the partitions. This is the index's own time; a whole job was not measured.
+
+## Remaining
+
+- 15 rows of another source among 600,000 **built** rows have 0.87 for queries of that source, as in 0.5.0 (0.87) and 0.4.0 (0.85); 60 such rows have 0.96. Appended, they have 0.99, so a rebuild lowers their recall. The rule for appended rows would need another way to recognize them, such as the length of their residuals. `test_queries_find_the_few_built_rows_of_their_source` is expected to fail.
+- Two [groups of queries that share their neighbors](vector-gate.md#two-low-figures-that-are-small-samples) still miss under single filters (N3). With `--seed 24`, the descriptors have 0.900 under one region, where a row fails its scan bound. With `--seed 13`, diffuse proportions have 0.936 under one of 10 categories, and had 0.919.

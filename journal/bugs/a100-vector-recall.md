@@ -18,6 +18,8 @@ Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the s
 | Tenants with long documents; with a projection | 0.82; 0.93 | 0.985; 0.978 |
 | Near-duplicate groups | 0.90 to 0.94 | 0.986 to 0.992 |
 
-**Test.** The gate's cases in `geometries/uneven_rounds.rs`, and the generator's seeds 8 and 17. The gate now judges each filter by itself (N3), and fails a case in which 1% of the queries have no true hit.
+**Test.** The gate's cases in `geometries/uneven_rounds.rs`, of which 0.5.0 fails all but `selected_appended_topics`, and the generator's seed 17. The gate now judges each filter by itself (N3), and fails a case in which 1% of the queries have no true hit.
 
-**Cost.** Ordinary data reads as many bytes as before; [the journal](../vector-fair-rounds.md#cost) has the times. The 2 million chunks read 30 MB a query instead of 7.8, and 42 in 0.4.0.
+**Cost.** Ordinary data reads as many bytes as before, in [16% more time, or up to a third more under a filter](../vector-fair-rounds.md#cost). The 2 million chunks read 30 MB a query instead of 7.8, and 42 in 0.4.0.
+
+**Still open.** [A few built rows of another source, and N3](../vector-fair-rounds.md#remaining).

@@ -5,7 +5,7 @@ use stagedex_recall_gate::{
     Case, SampleOptions, check_recall, draw_case, list_generated_cases, measure_case,
 };
 
-/// The search of 0.5.0 fails the first two.
+/// Quick cases, most of them with a low recall. The search of 0.5.0 fails seed 17.
 const SEEDS: [u64; 5] = [8, 17, 3, 43, 74];
 
 fn check_case(case: &Case) -> Result<(), Failed> {
