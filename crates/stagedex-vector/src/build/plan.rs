@@ -22,8 +22,9 @@ use crate::segment_files::MODEL_FILE_INDEX;
 use crate::shape::CodeShape;
 use crate::transform::{MAX_DIMENSION, get_padded_dimension};
 
-/// Starts an encoded plan. One of an earlier release starts with the length of a column's name.
-const PLAN_PREFIX: [u8; 2] = [0, 3];
+/// Starts an encoded plan. One of 0.5.0 starts with `[0, 3]`, and an earlier one with the length of a
+/// column's name.
+const PLAN_PREFIX: [u8; 2] = [0, 4];
 const MAX_DEFAULT_PARTITION_COUNT: u64 = 262_144;
 /// Opening a partition costs a search as much as scoring the leaves of about this many rows.
 const MIN_DEFAULT_PARTITION_ROW_COUNT: u64 = 256;
