@@ -9,6 +9,7 @@ Found by an independent test by a model.
 **Fix.** `number_text.rs` has the rules, and decoding applies them to CSV, JSON Lines, nested values and partitions.
 
 - A float column refuses a number whose digits it would change. JSON is allowed any number of exactly 17 digits: Grisu2 and Java before 19 print some floats with a last digit that is not the nearest, so the strict rule would refuse ordinary exports at random.
+- A number with an exponent, or with 10 or more decimal places, may be its float rounded up or down at the last digit (see the regression below).
 - An inferred column of CSV is refused if two of its fields differ only in trailing zeros. Making it text was rejected, since prices would then sort as text (A103). So was taking quoted fields for text, since some writers quote everything.
 - An integer column refuses an exponent that stands for omitted digits, in the notations of spreadsheets and of `%g`. R's `1e+05` and Java's `1.5E7` are exact, and stay.
 
@@ -17,3 +18,11 @@ Found by an independent test by a model.
 **Cost.** See [the inference of CSV](../csv-inference.md#cost).
 
 **What remains.** `3.10` without `3.1` in the same file cannot be told from a price, and is stored as 3.1.
+
+## Regression: printed floats were refused
+
+Found by an independent test by a model. pandas with `double_precision=15` writes 751.7 as `751.700000000000046`, and the first fix demanded the nearest digits, `...045`. Java 17's `2.5923843663832796E25` was refused in CSV.
+
+Both writers round up or down, but not always to the nearest. In 240,000 values of pandas the error was at most 0.5625 of the last digit, and in 300,000 of Java 17 it was below 1. `is_faithful_rounding` accepts an error below 1. Allowing exactly 1 would round `9007199254740993.0` again, and allowing every notation would store the amount `99999999999999.99` as `...98`.
+
+`test_json_takes_the_floats_of_pandas` and `test_csv_takes_a_float_of_java_17` failed without it. Only a number that was refused before pays for the exact comparison. A true decimal that is this close to a float, such as `9.192015607585248`, is now stored as that float.

@@ -2,6 +2,8 @@
 
 import datetime
 import gzip
+import json
+import random
 import subprocess
 from decimal import Decimal
 
@@ -188,9 +190,10 @@ def read_refusal(table, write_csv, capfd):
 
 
 LONG_FLOATS = ["12345678901234567.89", "1234567.123456789012", "9007199254740993.0", "1e-400"]
+LONG_FLOATS += ["99999999999999.99", "9.007199254740993E15", "4e-324"]
 
 
-@pytest.mark.parametrize("field", [*LONG_FLOATS, "3.3333333333333333"])
+@pytest.mark.parametrize("field", [*LONG_FLOATS, "3.3333333333333333", "1.00000000000000000001"])
 @pytest.mark.parametrize("earlier", ["19.99", "19"])
 def test_later_file_cannot_round_a_number(write_csv, read_refusal, earlier, field):
     write_csv(f"id,amount\n1,{earlier}\n")
@@ -203,6 +206,22 @@ def test_later_file_cannot_round_a_number(write_csv, read_refusal, earlier, fiel
 def test_json_cannot_round_a_number(read_refusal, template, number):
     error = read_refusal(f'{{"id": 1, "amount": {template % number}}}', name="rows.jsonl")
     assert f'column "amount": found {number}' in error
+
+
+@pytest.mark.parametrize("precision", [10, 14, 15])
+def test_json_takes_the_floats_of_pandas(table, write_csv, precision):
+    generator = random.Random(0)
+    prices = [751.7, *(round(generator.uniform(0, 10_000), 2) for _ in range(2000))]
+    values = prices + [10 ** generator.uniform(-20, 25) for _ in range(6000)]
+    frame = pd.DataFrame({"id": range(len(values)), "value": values})
+    content = frame.to_json(orient="records", lines=True, double_precision=precision)
+    write_csv(content, name="rows.jsonl")
+    assert read_rows(table) == [json.loads(line) for line in content.splitlines()]
+
+
+def test_csv_takes_a_float_of_java_17(table, write_csv):
+    write_csv("id,mass\n1,2.5923843663832796E25\n")
+    assert read_rows(table) == [{"id": 1, "mass": 2.5923843663832796e25}]
 
 
 def test_json_takes_any_17_digits_of_a_float(table, write_csv):

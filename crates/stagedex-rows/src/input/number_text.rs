@@ -2,10 +2,14 @@
 
 use std::sync::LazyLock;
 
+use bigdecimal::BigDecimal;
 use regex::bytes::Regex;
 
 /// The significant digits that C's `%g`, and so awk and C++, round to.
 const PRINTF_DIGIT_COUNT: usize = 6;
+
+/// The decimal places that pandas gives a float in JSON by default. Amounts of money have fewer.
+const PRINTED_FLOAT_SCALE: i64 = 10;
 
 /// Whether `text` is a JSON number, or one like `.5` or `5.`, which databases write.
 pub(super) fn is_number(text: &str) -> bool {
@@ -45,7 +49,7 @@ pub(super) fn list_significant_digits(text: &str) -> impl Iterator<Item = u8> + 
     digits.filter(u8::is_ascii_digit)
 }
 
-/// Whether `f64` preserves all digits of the number `text`.
+/// Whether `f64` preserves all digits of the number `text`, or `text` is a printed `f64`.
 pub(super) fn keeps_float_digits(text: &str) -> bool {
     if text.len() <= f64::DIGITS as usize && !text.contains(['e', 'E']) {
         return true;
@@ -63,8 +67,23 @@ pub(super) fn keeps_float_digits(text: &str) -> bool {
     }
     let digits = list_significant_digits(text);
     let has_digits = |other: String| list_significant_digits(&other).eq(digits.clone());
-    has_digits(format!("{value:e}")) || {
-        let precision = digits.clone().count().clamp(1, u8::MAX.into()) - 1;
-        has_digits(format!("{value:.precision$e}"))
+    has_digits(format!("{value:e}"))
+        || u8::try_from(digits.clone().count()).is_ok_and(|digit_count| {
+            let precision = usize::from(digit_count.saturating_sub(1));
+            has_digits(format!("{value:.precision$e}")) || is_faithful_rounding(text, value)
+        })
+}
+
+/// Whether `text` is `value` rounded up or down at its last digit, in a notation of floats. pandas
+/// and Java before 19 do not always round to the nearest digit.
+fn is_faithful_rounding(text: &str, value: f64) -> bool {
+    if !value.is_normal() {
+        return false;
     }
+    let (Ok(written), Ok(exact)) = (text.parse::<BigDecimal>(), BigDecimal::try_from(value)) else {
+        return false;
+    };
+    let scale = written.normalized().fractional_digit_count();
+    (scale >= PRINTED_FLOAT_SCALE || text.contains(['e', 'E']))
+        && (written - exact).abs() < BigDecimal::new(1.into(), scale)
 }
