@@ -13,3 +13,17 @@ The command first decodes all files with the node's own code, so an invalid row 
 **Test.** `test_upsert_refuses_arguments_that_are_not_in_the_order_of_names`, `test_directory_with_an_invalid_file_commits_nothing` and `test_directory_upsert_continues_with_the_key_in_its_error` failed without the fix.
 
 **Cost.** Several files are decoded once more, on the client. It copies one Parquet or Arrow file of over 8 MiB at a time to a temporary file.
+
+## Regressions of the fix
+
+Found by an independent test by a model.
+
+**Order.** `upsert t day-9.csv day-10.csv` and `apple.csv Banana.csv` were refused, since names were compared as bytes. The error advised to pass the directory, which applied day 10 first and kept day 9. So did `day-*.csv`.
+
+`name_order.rs` now compares numbers by value, for the arguments and the directories of an upsert or update. A word of the same length in all names still sorts by bytes: a plain natural sort would reorder ULIDs and hexadecimal counters. Arguments may also ignore case. A glob that puts `day-10` before `day-2` is refused. Applying it keeps the older row, and sorting it would reverse a deliberate `log-10 log-9`.
+
+**The check.** A table without widening columns had the same description as any table of a 0.5.0 node, so the command refused `5.5` for an inferred Int64 column there. A node now always sends `widening_columns`, and without it the command leaves the rows to the node. The description also names the `inferred_partition_columns`, without which the check gave a cast error for `zip=x`, and missed `zip=01234`.
+
+**Test.** `test_upsert_takes_arguments_in_the_order_of_numbers_or_of_a_locale`, `test_numbered_files_of_a_directory_apply_by_value`, `test_upsert_refuses_a_glob_that_puts_10_before_2`, `test_files_widen_a_column_of_a_node_that_omits_widening_columns` and `test_invalid_partition_commits_nothing_and_names_its_remedy` failed without these fixes.
+
+**What remains.** The check of an `update` types an untyped column by every row, also one whose key is absent, and so refuses a later file of another type. It cannot know which keys match, and assuming that none does would commit the first file before the refusal of the second. One command for each file works. Digits after a point count as a number, as in a version, so `1.5` precedes `1.25`.

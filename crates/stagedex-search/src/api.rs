@@ -496,10 +496,13 @@ pub struct TableDescription {
     pub row_count: u64,
     /// Empty until the first append.
     pub schema: Vec<ColumnDescription>,
-    /// The columns whose inferred types can still widen, each with the kinds of values that it has held.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    /// The columns whose inferred types can still widen, each with the kinds of values that it has held. Nodes before 0.6.0 omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, bool>>)]
-    pub widening_columns: BTreeMap<String, WideningLimits>,
+    pub widening_columns: Option<BTreeMap<String, WideningLimits>>,
+    /// The columns whose types were inferred from the names of partition directories.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inferred_partition_columns: Vec<String>,
     pub indexes: Vec<IndexDescription>,
 }
 

@@ -22,9 +22,15 @@ pub fn describe_manifest(name: &str, manifest: &Manifest) -> TableDescription {
             .iter()
             .map(describe_column)
             .collect(),
-        widening_columns: (manifest.schema.columns.iter())
-            .filter(|column| column.can_widen)
-            .map(|column| (column.name.clone(), column.widening_limits))
+        widening_columns: Some(
+            (manifest.schema.columns.iter())
+                .filter(|column| column.can_widen)
+                .map(|column| (column.name.clone(), column.widening_limits))
+                .collect(),
+        ),
+        inferred_partition_columns: (manifest.schema.columns.iter())
+            .filter(|column| column.is_inferred_partition)
+            .map(|column| column.name.clone())
             .collect(),
         indexes: indexes
             .map(|index| describe_index(manifest, index))

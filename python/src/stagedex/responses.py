@@ -48,6 +48,7 @@ class TableDescription(TypedDict):
     row_count: int
     schema: list[ColumnDescription]
     widening_columns: NotRequired[dict[str, dict[str, bool]]]
+    inferred_partition_columns: NotRequired[list[str]]
     indexes: list[IndexDescription]
 
 

@@ -29,7 +29,7 @@ def run_command(cluster, tmp_path):
 
 
 def write_lines(path, *rows):
-    path.parent.mkdir(exist_ok=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
 
 
@@ -133,6 +133,86 @@ def test_upsert_refuses_arguments_that_are_not_in_the_order_of_names(table, tmp_
     assert table.describe()["row_count"] == 0
     assert run_command("upsert", table.name, "1.jsonl", "./2.jsonl").returncode == 0
     assert read_values(table, "day") == [2]
+
+
+ORDERED_NAMES = [
+    ["day-1", "day-2", "day-9", "day-10", "day-11"],
+    ["2024-9-30", "2024-10-1"],
+    ["9/b", "10/a"],
+    ["v9-b", "v10-a"],
+    ["09", "0a", "10"],
+    ["01HZ12AB", "01HZ1CCC", "01HZ9AAA"],
+]
+
+
+def write_revisions(directory, names):
+    paths = [directory / f"{name}.jsonl" for name in names]
+    for revision, path in enumerate(paths):
+        write_lines(path, {"id": 1, "revision": revision})
+    return paths
+
+
+@pytest.mark.parametrize("names", [*ORDERED_NAMES, ["apple", "Banana"]], ids=str)
+def test_upsert_takes_arguments_in_the_order_of_numbers_or_of_a_locale(
+    table, tmp_path, run_command, names
+):
+    run_command("upsert", table.name, *write_revisions(tmp_path, names)).check_returncode()
+    assert read_values(table, "revision") == [len(names) - 1]
+
+
+@pytest.mark.parametrize("command", ["upsert", "update"])
+@pytest.mark.parametrize("names", ORDERED_NAMES, ids=str)
+def test_numbered_files_of_a_directory_apply_by_value(table, tmp_path, run_command, command, names):
+    table.add([{"id": 1, "revision": -1}])
+    write_revisions(tmp_path / "changes", names)
+    run_command(command, table.name, "changes").check_returncode()
+    assert read_values(table, "revision") == [len(names) - 1]
+
+
+def test_upsert_refuses_a_glob_that_puts_10_before_2(table, tmp_path, run_command):
+    names = sorted(path.name for path in write_revisions(tmp_path, ORDERED_NAMES[0]))
+    assert "day-11.jsonl precedes day-2.jsonl" in run_command("upsert", table.name, *names).stderr
+    assert table.describe()["row_count"] == 0
+
+
+def test_files_widen_a_column_of_a_node_that_omits_widening_columns(
+    cluster, table, tmp_path, run_command
+):
+    def remove_widening_columns(path, forward):
+        response = forward(cluster.list_urls()[0])
+        body = response.json()
+        body.pop("widening_columns", None)
+        response._body = json.dumps(body).encode()
+        return response
+
+    table.add([{"id": 1, "price": 5}])
+    write_lines(tmp_path / "changes/1.jsonl", {"id": 1, "price": 5.5})
+    write_lines(tmp_path / "changes/2.jsonl", {"id": 2, "price": 6})
+    with start_proxy(remove_widening_columns) as url:
+        run_command("upsert", table.name, "changes", STAGEDEX_URL=url).check_returncode()
+    assert read_values(table, "price") == [5.5, 6]
+
+
+def test_files_are_checked_against_a_table_without_widening_columns(table, tmp_path, run_command):
+    table.add(pa.table({"id": [1], "price": [5]}))
+    write_lines(tmp_path / "changes/1.jsonl", {"id": 1, "price": 6})
+    write_lines(tmp_path / "changes/2.jsonl", {"id": 2, "price": 6.5})
+    assert "no file was sent" in run_command("upsert", table.name, "changes").stderr
+    assert table.describe()["widening_columns"] == {}
+
+
+@pytest.mark.parametrize("value", ["x", "01234"])
+def test_invalid_partition_commits_nothing_and_names_its_remedy(
+    table, tmp_path, run_command, value
+):
+    write_lines(tmp_path / "first/zip=1/rows.jsonl", {"id": 1, "price": 1})
+    run_command("append", table.name, "first").check_returncode()
+    write_lines(tmp_path / "changes/zip=1/rows.jsonl", {"id": 1, "price": 2})
+    write_lines(tmp_path / f"changes/zip={value}/rows.jsonl", {"id": 2, "price": 2})
+    error = run_command("upsert", table.name, "changes").stderr
+    assert "no file was sent" in error
+    assert "rename the directory" in error
+    assert read_values(table, "price") == [1]
 
 
 def test_repeated_word_keeps_all_synonyms_and_repeated_weight_is_refused(table, run_command):

@@ -52,7 +52,8 @@ impl Rows {
         has_partitions: bool,
         string_names: &[String],
     ) -> Result<()> {
-        let Ok(mut schema) = create_schema(table) else {
+        // Without `widening_columns`, the values that a column takes are unknown.
+        let (Some(_), Ok(mut schema)) = (&table.widening_columns, create_schema(table)) else {
             return Ok(());
         };
         for rows in files {
@@ -123,7 +124,7 @@ fn find_string_names(
 fn create_schema(table: &TableDescription) -> Result<Schema> {
     let mut schema = Schema::new(&table.key);
     for (id, column) in (0..).zip(&table.schema) {
-        let limits = table.widening_columns.get(&column.name);
+        let limits = (table.widening_columns.as_ref()).and_then(|it| it.get(&column.name));
         schema.columns.push(Column {
             id,
             name: column.name.clone(),
@@ -131,7 +132,7 @@ fn create_schema(table: &TableDescription) -> Result<Schema> {
             can_widen: limits.is_some(),
             is_optional: false,
             widening_limits: limits.copied().unwrap_or_default(),
-            is_inferred_partition: false,
+            is_inferred_partition: table.inferred_partition_columns.contains(&column.name),
         });
     }
     Ok(schema)

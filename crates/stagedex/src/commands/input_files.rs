@@ -10,6 +10,7 @@ use stagedex_rows::{
 };
 use walkdir::{DirEntry, WalkDir};
 
+use super::name_order::create_sort_keys;
 use crate::api::RowFormat;
 use crate::client::{FilePart, Rows};
 
@@ -49,41 +50,59 @@ fn format_key(path: &Path, is_directory: bool) -> String {
     format!("{}{suffix}", path.to_string_lossy().trim_end_matches('/'))
 }
 
-/// Returns the files at or below `paths`, in the order of their names within each directory.
-pub(super) fn find_whole_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
-    let entries = list_committed_files(paths)?.into_iter();
-    entries
-        .map(|entry| describe_file(&mark_root(entry.path(), entry.depth(), paths), format))
-        .collect()
+/// Returns the files at or below `paths`, in the order in which an upsert or update applies them.
+pub(super) fn find_ordered_files(
+    paths: &[PathBuf],
+    format: Option<RowFormat>,
+) -> Result<Vec<Rows>> {
+    check_argument_order(paths)?;
+    let mut files = Vec::new();
+    for entries in list_committed_files(paths)? {
+        let keys = create_sort_keys(entries.iter().map(DirEntry::path));
+        let mut entries = Vec::from_iter(keys.into_iter().zip(entries));
+        entries.sort_by(|(left, _), (right, _)| left.cmp(right));
+        for (_, entry) in entries {
+            files.push(describe_file(
+                &mark_root(entry.path(), entry.depth(), paths),
+                format,
+            )?);
+        }
+    }
+    Ok(files)
 }
 
 /// Fails unless `paths` are in the order of their names. Otherwise either order may be the intended
 /// one, and the other would keep outdated rows.
-pub(super) fn check_argument_order(paths: &[PathBuf]) -> Result<()> {
-    for (first, second) in paths.iter().zip(paths.iter().skip(1)) {
-        let [left, right] = [first, second].map(|path| resolve_segments(path));
-        // A shell sorts whole paths, and a directory is walked by segments.
+fn check_argument_order(paths: &[PathBuf]) -> Result<()> {
+    let resolved = Vec::from_iter(paths.iter().map(|path| resolve_segments(path)));
+    let keys = create_sort_keys(resolved.iter().map(PathBuf::as_path));
+    for (pair, keys) in paths.windows(2).zip(keys.windows(2)) {
+        let [left, right] = [&keys[0], &keys[1]].map(|key| key.to_string_lossy());
+        // A directory is sorted by segments. A shell sorts whole paths, in most locales without case.
         ensure!(
-            left <= right || left.as_os_str() <= right.as_os_str(),
-            "{} precedes {}, but files apply in the order of their names; sort the arguments, pass \
-             their directory, or run one command for each",
-            first.display(),
-            second.display()
+            keys[0] <= keys[1] || left <= right || left.to_lowercase() <= right.to_lowercase(),
+            "{} precedes {}, but files apply in the order of their names, with numbers by value; if \
+             the former is newer, list it later or pass the directory, and otherwise run one \
+             command for each file, oldest first",
+            pair[0].display(),
+            pair[1].display()
         );
     }
     Ok(())
 }
 
-/// Like [`find_whole_files`], but splits a large file into the parts of an append.
+/// Returns the parts of an append: the files at or below `paths`, of which large ones are split.
 pub(super) fn find_input_files(paths: &[PathBuf], format: Option<RowFormat>) -> Result<Vec<Rows>> {
     let mut parts = Vec::new();
-    for rows in find_whole_files(paths, format)? {
+    for entry in list_committed_files(paths)?.into_iter().flatten() {
+        let rows = describe_file(&mark_root(entry.path(), entry.depth(), paths), format)?;
         parts.extend(split_large_file(rows)?);
     }
     Ok(parts)
 }
 
-fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<DirEntry>> {
+/// Returns the files of each of `arguments`.
+fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<Vec<DirEntry>>> {
     let mut sources = Vec::new();
     let listings = arguments
         .iter()
@@ -106,7 +125,7 @@ fn list_committed_files(arguments: &[PathBuf]) -> Result<Vec<DirEntry>> {
             !files.is_empty(),
             "{name} has no data files that the markers of Databricks show as committed and current"
         );
-        entries.extend(files.into_iter().map(|(_, entry)| entry));
+        entries.push(files.into_iter().map(|(_, entry)| entry).collect());
     }
     Ok(entries)
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::ClientArgs;
 use super::build::{PublicationArgs, check_outcome, format_build, wait_with_progress};
 use super::idempotency::{IdempotencyArgs, derive_file_key};
-use super::input_files::{check_argument_order, find_input_files, find_whole_files};
+use super::input_files::{find_input_files, find_ordered_files};
 use super::output::{create_progress_bar, format_row_count};
 use super::query::parse_variant;
 use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, SourceFormat, WriteResult};
@@ -55,7 +55,7 @@ pub(crate) struct AppendArgs {
 #[derive(Debug, clap::Args)]
 pub(crate) struct FileArgs {
     table: String,
-    /// Files and directories. Each file is one version, in the order of their names
+    /// Files and directories. Each file is one version, in the order of their names, with numbers by value
     #[arg(required = true, value_name = "DIR_OR_FILE")]
     paths: Vec<PathBuf>,
     /// parquet, arrows, jsonl or csv [default: by extension]
@@ -209,8 +209,7 @@ struct ImportResult {
 impl FileArgs {
     /// Sends each file in turn to `route`. Of a key that two files have, the later row applies.
     async fn write_files(&self, client: &Client, key: &str, route: &str) -> Result<WriteResult> {
-        check_argument_order(&self.paths)?;
-        let files = find_whole_files(&self.paths, self.format)?;
+        let files = find_ordered_files(&self.paths, self.format)?;
         let (file_count, string_names) = (files.len(), &self.string_columns);
         if file_count > 1 {
             let table = client.get_table(&self.table, None).await?;

@@ -103,7 +103,8 @@ async fn create_table(
             .unwrap_or(stagedex_table::Manifest::get_default_replica_count()),
         row_count: 0,
         schema: columns,
-        widening_columns: Default::default(),
+        widening_columns: Some(Default::default()),
+        inferred_partition_columns: Vec::new(),
         indexes: Vec::new(),
     };
     Ok((StatusCode::CREATED, Json(table)))
