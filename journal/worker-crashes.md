@@ -2,7 +2,7 @@
 
 ## Problem
 
-The leader sees only a closed connection. One task with a bad input must fail its build after a few workers, but a fleet that loses 100 of 400 workers every few seconds must fail none. Counting a task's disconnects cannot do both: with a limit of 32, the simulation lost 172 workers to one task, and also failed a healthy build whose tasks take 20 s.
+A closed connection does not say why it closed. One task with a bad input must fail its build after a few workers, but a fleet that loses 100 of 400 workers every few seconds must fail none. Counting a task's disconnects cannot do both: with a limit of 32, the simulation lost 172 workers to one task, and also failed a healthy build whose tasks take 20 s.
 
 ## Options
 
@@ -12,15 +12,24 @@ The leader sees only a closed connection. One task with a bad input must fail it
 | Counting only quick deaths | A task that runs out of memory takes minutes. Not built. |
 | Counting a loss only if no other worker disconnected | Two bad tasks clear each other forever, and a wrong memory limit makes all tasks bad. Not built. |
 | The same, but ignoring workers whose tasks have all lost two workers | It failed the healthy build after 40 s: when tasks are long, nearly all have lost two. |
-| The same, to choose a task for an experiment | Chosen. |
+| The same, to choose a task for an experiment | Alone, it failed a healthy build in one rolling restart: a lost task moves to the oldest idle worker, which a rollout restarts next. |
+| A message on SIGTERM, and the newest worker for a lost task | SIGKILL sends nothing, and a lone worker leaves no choice. Not built. |
+| The experiment, counting only workers that reported a crash | Chosen. |
 
 ## Decision
 
+Restarts can produce any sequence of closed connections, so only the worker can show a crash. It reports two states:
+
+- **Aborting.** A handler of SIGABRT, SIGSEGV, SIGBUS and SIGILL holds the faulting thread for 500 ms, while other threads tell the leader. This covers a failed allocation and a stack overflow.
+- **Over its memory limit.** The kernel's kill cannot be caught. So a thread compares the anonymous resident memory with `--memory-limit`, or with 90% of the machine's or container's memory if that is less, every 50 ms.
+
+A loss in either state is a **crash**. Any other loss counts only toward the limit of 0.5.0: 32, at most one a second. That limit also ends a task that is killed before its worker has reported its memory.
+
 A task's first loss is retried at once. Each later one is judged after 250 ms, when all connections that closed together have been reported. If a sixteenth of the fleet, or one worker of a small one, disconnected during the attempt without being a suspect, the task's count restarts. A process that connects again has not ended.
 
-After three such losses the task is **isolated**: it gets a worker to itself, and its build starts nothing else. The other bad tasks then stop ending workers, while a preemption goes on, and now hits idle workers, which clears the whole build. Two isolated attempts that end their workers in an otherwise quiet fleet fail the build. An attempt that outlives twice the longest lost one clears its task.
+After three such crashes the task is **isolated**: it gets a worker to itself, and its build starts nothing else. The other bad tasks then stop ending workers, while a preemption goes on, and now hits idle workers, which clears the whole build. Two isolated attempts that crash their workers in an otherwise quiet fleet fail the build. An attempt that outlives twice the longest lost one clears its task.
 
-A task is a suspect from its first loss. When that took two, each new task of a bad stage cleared the others twice, and one of 30 seeds ended 331 workers. With one, 100 seeds stay within the test's 320. The table below was measured with two.
+A task is a suspect from its first loss. When that took two, each new task of a bad stage cleared the others twice, and one of 30 seeds ended 331 workers. With one, 100 seeds stay within the test's 320. The table below was measured with two, and before workers reported crashes.
 
 The counts are the leader's memory, so a successor starts again. An isolated task of `auto_index` waits for a worker instead of running in the leader. If fewer than four workers existed and none returns, the leader still runs it.
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::join;
+use tokio::sync::watch;
 
 use crate::term::Term;
 use crate::worker::{LeaderActivity, serve_connection};
@@ -22,6 +23,7 @@ pub(crate) async fn run_fallback_worker(
         is_fallback: true,
     };
     let (settings, activity) = (&term.options.settings, LeaderActivity::default());
+    let health = watch::Sender::default();
     // The scheduler disconnects every worker after a long pause of this process.
     loop {
         let (worker_end, leader_end) = Connection::create_pair();
@@ -32,6 +34,7 @@ pub(crate) async fn run_fallback_worker(
             &term.environment,
             settings,
             &activity,
+            &health,
         );
         join(term.dispatcher.serve_worker(leader_end), worker).await;
     }

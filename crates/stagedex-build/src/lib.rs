@@ -86,7 +86,7 @@ pub use progress::{AttemptCounters, BuildProgress, StageStatus};
 pub use protocol::{
     AttemptId, AttemptProgress, BuildScope, COLUMN_CHECK_STAGE, Connection, ConnectionToLeader,
     ConnectionToWorker, INTERMEDIATE_FILE_PREFIX, KEY_LOOKUP_STAGE, LeaderMessage, Lease, LeaseId,
-    TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
+    ProcessHealth, TaskId, WorkerCapacity, WorkerDescription, WorkerMessage,
 };
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};

@@ -210,6 +210,17 @@ pub struct AttemptProgress {
     pub is_transferring: bool,
 }
 
+/// Tells a crash of a worker's process from a restart, which closes its connection in the same way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProcessHealth {
+    #[default]
+    Healthy,
+    /// The kernel may kill the process, which cannot report that.
+    OverMemoryLimit,
+    /// The process has received a fatal signal, such as SIGABRT, and is about to end.
+    Aborting,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerMessage {
     /// The first message of a connection.
@@ -224,6 +235,8 @@ pub enum WorkerMessage {
         result: Result<TaskOutput>,
         times: AttemptTimes,
     },
+    /// Sent at each change. A connection starts as [`ProcessHealth::Healthy`].
+    Health(ProcessHealth),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,14 +13,15 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment, TaskOutput};
 use stagedex_storage::Store;
 use stagedex_table::Settings;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::report_limits::limit_report;
 use crate::leader_lease::get_poll_interval;
 use crate::{
     AttemptProgress, AttemptTimes, ConnectionToLeader, LeaderMessage, LeaderRecord, Lease, LeaseId,
-    ReachabilityReporter, WorkerCapacity, WorkerDescription, WorkerMessage, read_leader,
+    ProcessHealth, ReachabilityReporter, WorkerCapacity, WorkerDescription, WorkerMessage,
+    read_leader,
 };
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -142,8 +143,13 @@ pub(crate) async fn serve_connection(
     environment: &SharedEnvironment,
     settings: &Settings,
     activity: &LeaderActivity,
+    health: &watch::Sender<ProcessHealth>,
 ) {
     connection.send_message(WorkerMessage::Register(description.clone()));
+    let mut health = health.subscribe();
+    if *health.borrow() != ProcessHealth::Healthy {
+        health.mark_changed();
+    }
     let (result_sender, mut results) = mpsc::unbounded_channel();
     let mut attempts = RunningAttempts {
         environment: environment.clone(),
@@ -157,6 +163,9 @@ pub(crate) async fn serve_connection(
     loop {
         tokio::select! {
             biased;
+            Ok(()) = health.changed() => {
+                connection.send_message(WorkerMessage::Health(*health.borrow_and_update()));
+            }
             Some((lease, result, times)) = results.recv() => {
                 attempts.controls.remove(&lease);
                 connection.send_message(WorkerMessage::Finish { lease, result, times });
@@ -197,6 +206,8 @@ pub struct Worker {
     /// The host name and process id in the cluster view.
     pub host: String,
     pub pid: u32,
+    /// The leader is told of each value.
+    pub health: watch::Sender<ProcessHealth>,
 }
 
 impl Worker {
@@ -235,6 +246,10 @@ impl Worker {
                     error
                 }
             };
+            if *self.health.borrow() == ProcessHealth::Aborting {
+                // A further task would be blamed for the abort.
+                return std::future::pending().await;
+            }
             if activity
                 .has_message_since_connect
                 .swap(false, Ordering::Relaxed)
@@ -309,6 +324,7 @@ impl Worker {
             environment,
             &leader.settings,
             activity,
+            &self.health,
         )
         .await;
         Error::unavailable(format!("{} disconnected", leader.url))

@@ -103,6 +103,7 @@ impl SimulatedCluster {
     pub fn add_worker(&self) -> Node {
         let name = format!("worker-{}", self.workers.lock().len());
         let node = self.simulation.add_node(&name);
+        let health = tokio::sync::watch::Sender::default();
         let worker = Worker {
             store: node.store(),
             connector: self.create_transport(&node),
@@ -111,10 +112,12 @@ impl SimulatedCluster {
                 node: node.clone(),
                 store: node.store(),
                 script: self.script.clone(),
+                health: health.clone(),
                 thread: tokio::sync::Mutex::default(),
             }),
             host: name,
             pid: node.id() as u32,
+            health,
         };
         node.spawn(worker.run());
         self.workers.lock().push(node.clone());

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use stagedex_build::{
-    AttemptControl, AttemptId, BuildRequest, INTERMEDIATE_FILE_PREFIX, Lease, SegmentPlanner,
-    TaskExecutor, WorkerCapacity,
+    AttemptControl, AttemptId, BuildRequest, INTERMEDIATE_FILE_PREFIX, Lease, ProcessHealth,
+    SegmentPlanner, TaskExecutor, WorkerCapacity,
 };
 use stagedex_core::{
     ColumnType, DerivedFile, Error, FileRef, Fragment, FragmentId, FragmentSlice, IndexKind,
@@ -24,6 +24,7 @@ use stagedex_core::{
 use stagedex_simulation::{Node, SimulationHandle};
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, TransactionId};
+use tokio::sync::watch;
 
 use crate::fake_match::run_match_task;
 use crate::fake_rows::{list_live_rows, run_fragment_task, run_key_lookup_task};
@@ -231,6 +232,8 @@ impl Default for TaskBehavior {
 #[derive(Clone)]
 pub struct StartedAttempt {
     pub worker: Node,
+    /// What the worker reports to the leader.
+    pub worker_health: watch::Sender<ProcessHealth>,
     pub build_id: TransactionId,
     pub id: AttemptId,
     pub stage: String,
@@ -291,6 +294,7 @@ pub(crate) struct FakeExecutor {
     pub node: Node,
     pub store: Store,
     pub script: Arc<TaskScript>,
+    pub health: watch::Sender<ProcessHealth>,
     pub thread: tokio::sync::Mutex<()>,
 }
 
@@ -306,6 +310,7 @@ impl TaskExecutor for FakeExecutor {
     async fn run_attempt(&self, lease: Lease, control: Arc<AttemptControl>) -> Result<TaskOutput> {
         let behavior = self.script.start_attempt(StartedAttempt {
             worker: self.node.clone(),
+            worker_health: self.health.clone(),
             build_id: lease.scope.transaction,
             id: lease.attempt,
             stage: lease.stage.clone(),

@@ -71,8 +71,17 @@ pub fn get_cpu_time() -> std::time::Duration {
 /// The peak resident size of this process, or 0 without `/proc`. `getrusage` would include the
 /// parent's size at the time of the fork.
 pub fn get_peak_memory_bytes() -> u64 {
+    read_status_bytes("VmHWM:")
+}
+
+/// The resident size of this process without its mapped files, or 0 without `/proc`.
+pub fn get_anonymous_memory_bytes() -> u64 {
+    read_status_bytes("RssAnon:")
+}
+
+fn read_status_bytes(prefix: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let value = status.lines().find_map(|line| line.strip_prefix(prefix));
     let kibibytes = value.and_then(|value| value.split_whitespace().next()?.parse::<u64>().ok());
     kibibytes.unwrap_or_default() * 1024
 }

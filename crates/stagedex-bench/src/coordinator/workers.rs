@@ -78,6 +78,7 @@ impl SimulatedFleet {
             executor: executor.clone(),
             host: "simulated".into(),
             pid,
+            health: Default::default(),
         };
         let workers = (0..worker_count).map(|pid| create_worker(pid).run());
         Ok(Self {

@@ -1,7 +1,8 @@
-//! Tells a task that ends its workers' processes from one whose workers are preempted.
+//! Tells a task that ends its workers' processes from one whose workers are restarted or preempted.
 //!
-//! A preemption also ends workers that have nothing to do with the task. So a loss counts against a
-//! task only if few other workers disconnected during the attempt. See `journal/worker-crashes.md`.
+//! Restarts can produce any sequence of closed connections. So a loss is a crash only if the worker had
+//! reported an abort or an excess of memory: see [`ProcessHealth`]. And no loss counts against a task
+//! if many other workers disconnected during the attempt. See `journal/worker-crashes.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,18 +10,21 @@ use std::time::Duration;
 use stagedex_core::Error;
 
 use super::{Scheduler, TaskKey, WorkerId};
-use crate::{AttemptOutcome, LeaseId};
+use crate::{AttemptOutcome, LeaseId, ProcessHealth};
 
-/// The number of processes that must end in a row with one task, without another cause, before it is
+/// The number of processes that must crash in a row with one task, without another cause, before it is
 /// [isolated](super::isolation). The first loss of a task is not judged.
 const ISOLATION_CRASH_COUNT: usize = 3;
 
 /// The number of isolated attempts that must then end their processes to fail the build.
 const MAX_ISOLATED_CRASH_COUNT: usize = 2;
 
-/// The limit on closed connections in a row, whose processes may survive. A lease that no worker can decode
-/// closes each.
+/// The limit on closed connections in a row, with or without a report of a crash. A lease that no worker
+/// can decode closes each, and the kernel may kill a process before it reports its memory.
 const MAX_DISCONNECT_COUNT: u32 = 32;
+
+/// Disconnects within this time count as one for [`MAX_DISCONNECT_COUNT`].
+const DISCONNECT_WINDOW: Duration = Duration::from_secs(1);
 
 /// A loss has another cause if this fraction of the fleet, and at least one further worker,
 /// disconnected during the attempt. It is also about the chance that a preemption counts as a crash.
@@ -56,10 +60,12 @@ impl DisconnectCounts {
 #[derive(Default)]
 pub(super) struct LossHistory {
     loss_count: u32,
-    /// Those since the last loss that had another cause, and the ids of their processes.
+    next_counted_loss_at: Duration,
+    /// Those since the last loss that had another cause, one for each [`DISCONNECT_WINDOW`].
     unexplained_count: u32,
+    /// The processes that crashed since that loss.
     process_ids: BTreeSet<String>,
-    /// How many of them were of isolated attempts.
+    /// How many of them ran an isolated attempt.
     isolated_count: usize,
     pub max_attempt_duration: Duration,
     /// That of the latest lost attempt.
@@ -84,6 +90,9 @@ pub(super) struct PendingLoss {
     pub key: TaskKey,
     stage: String,
     process_id: String,
+    has_crashed: bool,
+    /// Whether the loss is the first of its [`DISCONNECT_WINDOW`].
+    is_counted: bool,
     was_isolated: bool,
     /// What [`Scheduler::disconnect_counts`] would be if no other worker had disconnected.
     initial_counts: DisconnectCounts,
@@ -96,15 +105,18 @@ impl Scheduler {
             return;
         };
         let (leases, process_id) = (worker.leases.clone(), worker.description.id.clone());
+        let (now, has_crashed) = (self.now, worker.health != ProcessHealth::Healthy);
         let is_unrelated = leases.is_empty() || !leases.iter().all(|it| self.is_suspect(*it));
         self.disconnect_counts = self.disconnect_counts.add_disconnect(is_unrelated);
         for &lease in &leases {
             let attempt = &self.attempts[&lease];
-            let loss = PendingLoss {
+            let mut loss = PendingLoss {
                 due_at: self.now + JUDGMENT_DELAY,
                 key: attempt.get_task_key(),
                 stage: attempt.stage.clone(),
                 process_id: process_id.clone(),
+                has_crashed,
+                is_counted: false,
                 was_isolated: leases.len() == 1 && self.is_isolated(attempt.get_task_key()),
                 initial_counts: attempt.initial_counts.add_disconnect(is_unrelated),
             };
@@ -118,6 +130,10 @@ impl Scheduler {
                 losses.max_attempt_duration = losses.max_attempt_duration.max(duration);
                 losses.priority = priority;
                 losses.loss_count += 1;
+                loss.is_counted = now >= losses.next_counted_loss_at;
+                if loss.is_counted {
+                    losses.next_counted_loss_at = now + DISCONNECT_WINDOW;
+                }
                 if losses.loss_count == 1 {
                     self.enqueue_task(loss.key);
                 } else {
@@ -181,8 +197,10 @@ impl Scheduler {
         if is_preempted || is_inconclusive {
             return None;
         }
-        losses.unexplained_count += 1;
-        losses.process_ids.insert(loss.process_id.clone());
+        losses.unexplained_count += u32::from(loss.is_counted);
+        if loss.has_crashed {
+            losses.process_ids.insert(loss.process_id.clone());
+        }
         if losses.needs_isolation() {
             // A process that has connected again lost only its connection.
             for (_, worker) in self.fleet.list_workers() {
@@ -192,11 +210,11 @@ impl Scheduler {
         if !loss.was_isolated {
             return None;
         }
-        losses.isolated_count += 1;
+        losses.isolated_count += usize::from(loss.has_crashed);
         if losses.isolated_count >= MAX_ISOLATED_CRASH_COUNT
             && losses.process_ids.len() >= ISOLATION_CRASH_COUNT + MAX_ISOLATED_CRASH_COUNT
         {
-            return Some(format!("{} workers ended", losses.process_ids.len()));
+            return Some(format!("{} workers crashed", losses.process_ids.len()));
         }
         (losses.unexplained_count + 1 >= MAX_DISCONNECT_COUNT)
             .then(|| format!("workers disconnected {MAX_DISCONNECT_COUNT} times"))

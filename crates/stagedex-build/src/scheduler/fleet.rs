@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{PRIORITY_COUNT, WorkerId};
-use crate::{LeaseId, WorkerDescription};
+use crate::{LeaseId, ProcessHealth, WorkerDescription};
 
 /// The number of workers without enough free memory that a search examines before it falls back
 /// to the worker with the most free memory.
@@ -47,6 +47,7 @@ struct Rank {
 pub(super) struct Worker {
     pub description: WorkerDescription,
     pub liveness: Liveness,
+    pub health: ProcessHealth,
     /// Revoked leases stay until the worker finishes them, because they still occupy slots.
     pub leases: BTreeSet<LeaseId>,
     pub lease_counts_by_priority: [u32; PRIORITY_COUNT],
@@ -71,6 +72,7 @@ impl Worker {
         Self {
             description,
             liveness: Liveness::Responsive,
+            health: ProcessHealth::Healthy,
             leases: BTreeSet::new(),
             lease_counts_by_priority: [0; PRIORITY_COUNT],
             used_memory_bytes: 0,

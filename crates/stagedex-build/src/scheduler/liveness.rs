@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use super::fleet::{Liveness, SIDELINE_FAILURE_COUNT, Worker};
 use super::{Effect, Scheduler, WorkerId};
-use crate::{AttemptOutcome, LeaderMessage, LeaseId, WorkerDescription, WorkerMessage};
+use crate::{
+    AttemptOutcome, LeaderMessage, LeaseId, ProcessHealth, WorkerDescription, WorkerMessage,
+};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -85,6 +87,14 @@ impl Scheduler {
                 result,
                 times,
             } => self.finish_attempt(id, lease, result, times),
+            WorkerMessage::Health(health) => {
+                self.fleet
+                    .update_worker(id, |worker| worker.health = health);
+                if health == ProcessHealth::Aborting {
+                    self.disconnect_worker(now, id);
+                    self.effects.push(Effect::Disconnect(id));
+                }
+            }
         }
         self.dispatch_tasks();
     }

@@ -560,41 +560,67 @@ fn leases_on_connections_that_closed_at_once_fail_no_build() {
     assert_eq!(harness.leases.len(), 1);
 }
 
-#[test]
-fn task_fails_its_build_after_it_has_ended_six_workers() {
-    let mut harness = Harness::new(&[1; 40], vec![create_task(0, 0..0, 1)]);
-    let mut disconnect_count = 0;
-    for _ in 0..40 {
-        disconnect_count += disconnect_busy_workers(&mut harness);
+/// Advances the time by `tick_count` ticks of 50 ms, in which all workers respond and all attempts progress.
+fn advance_with_heartbeats(harness: &mut Harness, tick_count: u32) {
+    for _ in 0..tick_count {
+        harness.send_heartbeats(harness.process_count.into());
+        for (worker, lease) in &harness.leases {
+            let progress = stagedex_build::AttemptProgress {
+                counter: harness.now.as_millis() as u64,
+                is_transferring: false,
+            };
+            let progress = vec![(lease.attempt.lease, progress)];
+            harness.scheduler.handle_message(
+                harness.now,
+                *worker,
+                WorkerMessage::Heartbeat { progress },
+            );
+        }
         harness.advance_time(1);
     }
-    assert!(harness.scheduler.get_failure(harness.key).is_some());
-    assert_eq!(disconnect_count, 6);
 }
 
 #[test]
-fn isolated_task_of_auto_index_does_not_run_in_the_leader() {
-    let mut harness = Harness::new(&[1; 4], Vec::new());
-    let build = NewBuild {
-        is_auto_index: true,
-        ..create_build("1-2", "other")
-    };
-    harness.key = harness.scheduler.add_build(harness.now, build);
-    let plan = create_plan(vec![create_task(0, 0..0, 1)]);
-    harness.scheduler.propose_entry(harness.key, plan);
-    harness.flush_log();
-    let fallback = WorkerDescription {
-        is_fallback: true,
-        ..describe_worker("leader".into(), 1)
-    };
-    let fallback_id = harness.scheduler.connect_worker(harness.now, fallback);
-    for _ in 0..40 {
-        assert!(harness.leases.iter().all(|lease| lease.0 != fallback_id));
-        disconnect_busy_workers(&mut harness);
-        harness.advance_time(1);
+fn disconnects_fail_a_build_only_if_32_are_a_second_apart() {
+    for (disconnect_count, tick_count, is_failure_expected) in
+        [(31, 20, false), (32, 20, true), (100, 6, false)]
+    {
+        let mut harness = Harness::new(&[1; 120], vec![create_task(0, 0..0, 1)]);
+        for _ in 0..disconnect_count {
+            assert_eq!(disconnect_busy_workers(&mut harness), 1);
+            advance_with_heartbeats(&mut harness, tick_count);
+        }
+        let failure = harness.scheduler.get_failure(harness.key);
+        assert_eq!(failure.is_some(), is_failure_expected, "{disconnect_count}");
     }
-    harness.connect_worker(1);
-    assert_eq!(harness.list_placements(), [(fallback_id + 1, 0)]);
+}
+
+#[test]
+fn task_fails_its_build_after_six_workers_only_if_their_last_report_is_a_crash() {
+    use stagedex_build::ProcessHealth::{Aborting, Healthy, OverMemoryLimit};
+    let cases = [
+        (&[Aborting][..], true),
+        (&[OverMemoryLimit], true),
+        (&[OverMemoryLimit, Healthy], false),
+        (&[], false),
+    ];
+    for (reports, is_failure_expected) in cases {
+        let mut harness = Harness::new(&[1; 40], vec![create_task(0, 0..0, 1)]);
+        for _ in 0..6 {
+            assert_eq!(harness.scheduler.get_failure(harness.key), None);
+            let worker = harness.leases[0].0;
+            for &health in reports {
+                let message = WorkerMessage::Health(health);
+                harness
+                    .scheduler
+                    .handle_message(harness.now, worker, message);
+            }
+            assert_eq!(disconnect_busy_workers(&mut harness), 1);
+            harness.advance_time(6);
+        }
+        let failure = harness.scheduler.get_failure(harness.key);
+        assert_eq!(failure.is_some(), is_failure_expected, "{reports:?}");
+    }
 }
 
 #[test]
@@ -602,12 +628,13 @@ fn worker_that_only_reconnects_fails_a_build_after_32_lost_leases() {
     let mut harness = Harness::new(&[], vec![create_task(0, 0..0, 1)]);
     let mut disconnect_count = 0;
     harness.connect_process("process".into(), 1);
-    for _ in 0..400 {
+    for _ in 0..40 {
         if disconnect_busy_workers(&mut harness) > 0 {
             disconnect_count += 1;
             harness.connect_process("process".into(), 1);
         }
-        harness.advance_time(1);
+        harness.process_count = disconnect_count + 1;
+        advance_with_heartbeats(&mut harness, 20);
     }
     assert!(harness.scheduler.get_failure(harness.key).is_some());
     assert_eq!(disconnect_count, 32);

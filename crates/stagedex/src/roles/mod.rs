@@ -8,6 +8,7 @@ pub(crate) mod query_node;
 pub(crate) mod store;
 pub(crate) mod up;
 pub(crate) mod worker;
+mod worker_health;
 
 use std::sync::Arc;
 use std::time::Duration;

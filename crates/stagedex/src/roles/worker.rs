@@ -13,6 +13,7 @@ use stagedex_storage::{SourceBuckets, Store, StoreCounters};
 use stagedex_worker::{Executor, ExecutorOptions};
 
 use super::args::{MonitoringArgs, StoreArgs};
+use super::worker_health::start_health_monitor;
 use crate::http::{Monitor, TrustArgs};
 use crate::system;
 use crate::transport::WebSocketConnector;
@@ -83,6 +84,7 @@ pub(crate) async fn run(args: WorkerArgs) -> Result<()> {
             executor,
             host: system::get_host_name(),
             pid: std::process::id(),
+            health: start_health_monitor(memory_limit_bytes)?,
         };
         match worker.run().await {}
     };

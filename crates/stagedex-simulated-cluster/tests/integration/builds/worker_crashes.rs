@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use stagedex_build::{BuildState, BuildStatus, ImportRequest};
+use stagedex_build::{BuildState, BuildStatus, ImportRequest, ProcessHealth};
 use stagedex_simulated_cluster::StartedAttempt;
-use stagedex_simulation::run_seeds;
+use stagedex_simulation::{SimulationHandle, run_seeds};
 
 use crate::builds::fixture::*;
 
 const RESTART_INTERVAL: Duration = Duration::from_millis(200);
+const REPORT_DURATION: Duration = Duration::from_millis(20);
 
 async fn submit_import(cluster: &Fixture, task_count: u32) -> String {
     let submit = cluster.call_leader(|leader| async move {
@@ -53,23 +54,44 @@ async fn wait_with_restarts(
     }
 }
 
+/// Makes the worker of `attempt` report `health` after `delay`, and then ends its process.
+fn crash_worker(
+    simulation: &SimulationHandle,
+    attempt: &StartedAttempt,
+    delay: Duration,
+    health: ProcessHealth,
+) {
+    let (environment, attempt) = (simulation.environment(), attempt.clone());
+    simulation.test_node().spawn(async move {
+        environment.sleep(delay).await;
+        attempt.worker_health.send_replace(health);
+        environment.sleep(REPORT_DURATION).await;
+        attempt.worker.kill();
+    });
+}
+
 /// Makes each attempt of `build_id` that `is_fatal` accepts end its worker's process.
 fn kill_workers(
     cluster: &Fixture,
     build_id: &str,
+    health: ProcessHealth,
     is_fatal: impl Fn(&StartedAttempt) -> bool + Send + 'static,
 ) {
     let build_id = build_id.parse().unwrap();
-    cluster.script.add_callback(move |attempt, _| {
+    let simulation = cluster.simulation.clone();
+    cluster.script.add_callback(move |attempt, behavior| {
         if attempt.build_id == build_id && is_fatal(attempt) {
-            attempt.worker.kill();
+            behavior.compute_time = PAUSE;
+            crash_worker(&simulation, attempt, Duration::ZERO, health);
         }
     });
 }
 
 #[test]
 fn task_that_ends_its_workers_fails_its_import_and_names_its_input() {
-    for worker_count in [1, 4, 400] {
+    let health_values = [ProcessHealth::Aborting, ProcessHealth::OverMemoryLimit];
+    let cases = [1, 4, 400].map(|count| health_values.map(|health| (count, health)));
+    for (worker_count, health) in cases.concat() {
         let shape = Shape {
             worker_count,
             ..SMALL
@@ -77,7 +99,9 @@ fn task_that_ends_its_workers_fails_its_import_and_names_its_input() {
         run_seeds(0..3, |seed| {
             run_once(seed, shape, async |cluster| {
                 let build_id = submit_import(cluster, 3).await;
-                kill_workers(cluster, &build_id, |attempt| attempt.id.task.task == 1);
+                kill_workers(cluster, &build_id, health, |attempt| {
+                    attempt.id.task.task == 1
+                });
                 let status = wait_with_restarts(cluster, &build_id, RESTART_INTERVAL, || ()).await;
                 let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
                 assert!(killed_count <= 8, "{killed_count}: {error}");
@@ -96,7 +120,9 @@ fn stage_whose_tasks_all_end_their_workers_fails_after_few_restarts_of_the_fleet
     };
     run_scenario(shape, async |cluster| {
         let build_id = cluster.submit_default_build().await;
-        kill_workers(cluster, &build_id, |attempt| attempt.stage == "shuffle");
+        kill_workers(cluster, &build_id, ProcessHealth::Aborting, |attempt| {
+            attempt.stage == "shuffle"
+        });
         let status = wait_with_restarts(cluster, &build_id, Duration::from_secs(1), || ()).await;
         let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
         assert!(killed_count <= 16 * 8, "{killed_count}: {error}");
@@ -121,12 +147,9 @@ fn tasks_that_end_their_workers_after_varying_times_fail_their_build() {
             cluster.script.add_callback(move |attempt, behavior| {
                 if attempt.stage == "scan" && attempt.id.task.task % fatal_interval == 0 {
                     behavior.compute_time = PAUSE;
-                    let (environment, worker) = (simulation.environment(), attempt.worker.clone());
+                    let environment = simulation.environment();
                     let delay = Duration::from_millis(500 + environment.generate_random() % 1500);
-                    simulation.test_node().spawn(async move {
-                        environment.sleep(delay).await;
-                        worker.kill();
-                    });
+                    crash_worker(&simulation, attempt, delay, ProcessHealth::OverMemoryLimit);
                 }
             });
             let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
@@ -142,9 +165,16 @@ fn tasks_that_end_their_workers_after_varying_times_fail_their_build() {
 #[test]
 fn two_builds_that_end_their_workers_both_fail() {
     run_scenario(SMALL, async |cluster| {
-        cluster
-            .script
-            .add_callback(|attempt, _| attempt.worker.kill());
+        let simulation = cluster.simulation.clone();
+        cluster.script.add_callback(move |attempt, behavior| {
+            behavior.compute_time = PAUSE;
+            crash_worker(
+                &simulation,
+                attempt,
+                Duration::ZERO,
+                ProcessHealth::Aborting,
+            );
+        });
         let build = cluster.submit_build(TABLE, &["vector"]).await.unwrap();
         let build_ids = [build.build_id, submit_import(cluster, 1).await];
         for build_id in &build_ids {
@@ -165,12 +195,63 @@ fn build_that_shares_the_only_worker_with_a_fatal_task_commits() {
     run_scenario(shape, async |cluster| {
         let build_id = cluster.submit_default_build().await;
         let import_id = submit_import(cluster, 1).await;
-        kill_workers(cluster, &import_id, |_| true);
+        kill_workers(cluster, &import_id, ProcessHealth::Aborting, |_| true);
         let status = wait_with_restarts(cluster, &import_id, RESTART_INTERVAL, || ()).await;
         assert_eq!(status.state, BuildState::Failed);
         cluster.add_worker();
         cluster.expect_commit(&build_id).await;
     });
+}
+
+#[test]
+fn task_that_ends_its_workers_without_a_report_fails_its_import_and_names_its_input() {
+    run_scenario(SMALL, async |cluster| {
+        let build_id = submit_import(cluster, 3).await;
+        kill_workers(cluster, &build_id, ProcessHealth::Healthy, |attempt| {
+            attempt.id.task.task == 1
+        });
+        let status = wait_with_restarts(cluster, &build_id, RESTART_INTERVAL, || ()).await;
+        let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
+        // At most four retries fall into each of the 32 counted seconds.
+        assert!(killed_count <= 4 * 32, "{killed_count}: {error}");
+        assert!(error.contains("the generated rows"), "{error}");
+    });
+}
+
+#[test]
+fn rolling_restart_during_one_task_fails_no_build() {
+    // Restarts that are less than a second apart count as one.
+    let cases = [
+        (8, 8, 700),
+        (1, 6, 700),
+        (1, 31, 2000),
+        (31, 31, 2000),
+        (50, 50, 400),
+    ];
+    for (worker_count, restart_count, interval_ms) in cases {
+        let shape = Shape {
+            worker_count,
+            ..SMALL
+        };
+        run_seeds(0..3, |seed| {
+            run_once(seed, shape, async |cluster| {
+                let interval = Duration::from_millis(interval_ms);
+                cluster.script.add_callback(move |_, behavior| {
+                    behavior.compute_time = interval * (restart_count as u32 + 1);
+                });
+                let build_id = submit_import(cluster, 1).await;
+                for _ in 0..restart_count {
+                    cluster.sleep(interval).await;
+                    // The task moves to the oldest connection, which a rollout restarts next.
+                    cluster.script.list_attempts().pop().unwrap().worker.kill();
+                    cluster.add_worker();
+                }
+                let status = cluster.wait_for_build(TABLE, &build_id).await.unwrap();
+                assert_eq!(status.state, BuildState::Committed, "{:?}", status.error);
+                assert_eq!(count_killed_workers(cluster), restart_count);
+            });
+        });
+    }
 }
 
 #[test]
