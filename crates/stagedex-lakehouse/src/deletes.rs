@@ -16,6 +16,7 @@ use stagedex_rows::{Input, InputPart, MappedField, MappedType, TableView};
 use crate::delta::{encode_root, get_vector};
 use crate::delta_engine::DeltaEngine;
 use crate::memory::HeldMemory;
+use crate::partition_values::apply_partition_values;
 use crate::snapshot::{Deletes, TableFile, TableLayout};
 use crate::store::{TableStore, catch_panic};
 
@@ -40,10 +41,7 @@ pub fn create_view(
     input: &Input,
     part: Option<&InputPart>,
 ) -> Result<(TableView, HeldMemory)> {
-    let mut columns = layout.fields.clone();
-    for (index, value) in &file.partition_values {
-        columns[*index].set_constant(value.clone());
-    }
+    let mut columns = apply_partition_values(layout, file);
     let mut deleted_positions = RoaringTreemap::new();
     let mut memory = HeldMemory::new(store);
     let mut value_files = BTreeMap::<_, Vec<_>>::new();

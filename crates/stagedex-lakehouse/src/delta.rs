@@ -64,7 +64,11 @@ fn list_files(
         return Err(Error::invalid_input(message));
     }
     let fields = schema.fields().map(|field| map_field(field, mode));
-    let fields: Vec<_> = fields.collect::<Result<_>>()?;
+    let mut fields: Vec<_> = fields.collect::<Result<_>>()?;
+    // Unlike Iceberg, Delta Lake ignores a partition column that a data file has.
+    for &(index, _) in &partitions {
+        fields[index].set_constant(None);
+    }
     let describe_file = |file: ScanFile| {
         let values = partitions.iter().map(|&(index, field)| {
             let text = file.partition_values.get(field.physical_name(mode));

@@ -1,10 +1,11 @@
 //! Lists a snapshot of an Iceberg table.
 
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 use std::sync::Arc;
 
 use delta_kernel::actions::deletion_vector::{DeletionVectorDescriptor, DeletionVectorStorageType};
-use iceberg::spec::NestedFieldRef;
+use iceberg::spec::{NestedFieldRef, Type};
 use stagedex_core::{Error, Result};
 use stagedex_storage::SourceUrl;
 
@@ -69,6 +70,7 @@ fn list_files(
         metadata: &metadata,
         file_names,
         columns,
+        nested_ids: BTreeSet::new(),
         layout,
     };
     let manifests = snapshot.map(|it| read_manifest_list(store, it, &mut memory));
@@ -139,7 +141,18 @@ struct EntryTranslator<'a> {
     file_names: FileNames,
     /// The definition of each field of `layout`.
     columns: Vec<NestedFieldRef>,
+    /// The ids of those that are fields of a struct.
+    nested_ids: BTreeSet<i32>,
     layout: TableLayout,
+}
+
+/// Finds the field `id` among `fields` and the fields of their structs.
+fn find_nested_field(fields: &[NestedFieldRef], id: i32) -> Option<&NestedFieldRef> {
+    fields.iter().find_map(|field| match &*field.field_type {
+        _ if field.id == id => Some(field),
+        Type::Struct(children) => find_nested_field(children.fields(), id),
+        _ => None,
+    })
 }
 
 fn check_format(file: &ManifestEntry) -> Result<()> {
@@ -161,7 +174,9 @@ impl EntryTranslator<'_> {
 
     /// Returns the index in the layout of the column `id`, which may have been dropped.
     fn add_equality_field(&mut self, id: i32) -> Result<usize> {
-        if let Some(index) = self.find_field(id) {
+        if let Some(index) = self.find_field(id)
+            && !self.nested_ids.contains(&id)
+        {
             return Ok(index);
         }
         let field = self.metadata.find_column(self.store, id)?.ok_or_else(|| {
@@ -172,6 +187,20 @@ impl EntryTranslator<'_> {
         self.layout.fields.push(self.file_names.map_field(&field)?);
         self.columns.push(field);
         Ok(self.columns.len() - 1)
+    }
+
+    /// Returns the index in the layout of the source `id` of a partition, unless it was dropped.
+    fn add_partition_field(&mut self, id: i32) -> Result<Option<usize>> {
+        if let Some(index) = self.find_field(id) {
+            return Ok(Some(index));
+        }
+        let Some(field) = find_nested_field(&self.columns, id).cloned() else {
+            return Ok(None);
+        };
+        self.nested_ids.insert(id);
+        self.layout.fields.push(self.file_names.map_field(&field)?);
+        self.columns.push(field);
+        Ok(Some(self.columns.len() - 1))
     }
 
     fn translate_entry(
@@ -194,7 +223,8 @@ impl EntryTranslator<'_> {
         let mut partition_values = Vec::new();
         for value in partition {
             if value.field.transform == "identity"
-                && let Some(index) = value.field.source_id.and_then(|id| self.find_field(id))
+                && let Some(id) = value.field.source_id
+                && let Some(index) = self.add_partition_field(id)?
             {
                 let column = &self.columns[index];
                 partition_values.push((index, convert_partition_value(value, column)?));

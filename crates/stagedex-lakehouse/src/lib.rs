@@ -19,6 +19,7 @@ mod iceberg_table;
 mod json_shape;
 mod locations;
 mod memory;
+mod partition_values;
 mod snapshot;
 mod store;
 

@@ -26,7 +26,8 @@ pub struct TableSnapshot {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TableLayout {
-    /// The table's columns, and then the dropped ones that equality deletes compare.
+    /// The table's columns, and then the dropped ones that equality deletes compare and copies of the
+    /// nested fields that have partition values.
     pub(crate) fields: Vec<MappedField>,
     pub(crate) column_count: usize,
     /// The base of relative paths.

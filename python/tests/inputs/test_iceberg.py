@@ -313,6 +313,25 @@ def test_partition_whose_name_avro_escapes_has_its_values_and_its_own_deletes(so
     assert source.import_keys() == [0, 3]
 
 
+def test_partition_value_does_not_replace_the_value_of_the_data_file(source):
+    # The delete rewrites the manifest, with the other partition's value rounded to 32 bits.
+    source.create_with_rows({"id": [1, 2], "rate": [19.99, 0.1]}, ["rate"]).delete("id = 2")
+    assert source.import_rows() == [{"id": 1, "rate": 19.99}]
+
+
+def test_nested_partition_field_that_the_file_lacks_has_the_partition_value(source):
+    expected = [{"id": 1, "address": {"city": "lyon", "country": "fr"}}]
+    iceberg = source.create(pa.Table.from_pylist(expected).schema, ["address.country"])
+    schema = iceberg.schema().as_arrow()
+    address = schema.field("address")
+    schema = schema.set(1, address.with_type(pa.struct([address.type.field("city")])))
+    url = source.write_parquet(pa.Table.from_pylist(expected, schema))
+    source.commit_file(url, DataFileContent.DATA, 1, ["fr"])
+    assert source.import_rows() == expected
+    source.commit_file(source.write_parquet({"id": [2]}, [1]), DataFileContent.DATA, 1, ["de"])
+    source.assert_refused("address.*the file lacks it")
+
+
 def test_deletes_apply_to_the_older_files_of_a_widened_partition(source):
     rows = {"id": [1, 2, 3], "month": pa.array([1, 1, 2], pa.int32())}
     source.create_with_rows(rows, ["month"]).update_schema().update_column(
