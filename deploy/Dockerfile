@@ -1,4 +1,4 @@
-# From the repository's root: docker build --file deploy/Dockerfile --tag stagedex:0.5.0 .
+# From the repository's root: docker build --file deploy/Dockerfile --tag stagedex:0.6.0 .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

@@ -2,7 +2,7 @@
 name: stagedex
 
 x-container: &container
-  image: stagedex:0.5.0
+  image: stagedex:0.6.0
   pull_policy: never
   restart: unless-stopped
   cap_drop: [ALL]

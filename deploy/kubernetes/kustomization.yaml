@@ -6,7 +6,7 @@ namespace: stagedex
 images:
   - name: stagedex
     newName: registry.example.com/stagedex
-    newTag: 0.5.0
+    newTag: 0.6.0
 
 configMapGenerator:
   - name: stagedex

@@ -25,7 +25,7 @@ use crate::registration::Registration;
 
 /// Where the tier keeps its records in the store. It has the protocol version, because nodes that
 /// cannot reach each other would delete each other's records and compete for the assignment.
-pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v5";
+pub const DEFAULT_TIER_DIRECTORY: &str = "query-tier/v6";
 
 /// A long poll is answered after this time, even if nothing has changed.
 pub(crate) const POLL_DURATION: Duration = Duration::from_millis(500);

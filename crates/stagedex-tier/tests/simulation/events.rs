@@ -380,7 +380,7 @@ fn node_starts_beside_a_record_that_has_only_an_address() {
         instance_id: u64,
         release: &'static str,
     }
-    const PATH: &str = "query-tier/v5/nodes/0000000000000001";
+    const PATH: &str = "query-tier/v6/nodes/0000000000000001";
     run_scenario(async |cluster, _| {
         let record = AddressRecord {
             url: "exited",

@@ -143,7 +143,7 @@ fn record_of_a_cut_off_node_is_deleted_only_after_the_node_counts_it_as_expired(
         let count_records = || {
             simulation
                 .object_store()
-                .list_paths("query-tier/v5/nodes")
+                .list_paths("query-tier/v6/nodes")
                 .len()
         };
         let record_count = count_records();

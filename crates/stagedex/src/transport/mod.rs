@@ -8,7 +8,7 @@
 /// with [`stagedex_tier::DEFAULT_TIER_DIRECTORY`].
 macro_rules! protocol_version {
     () => {
-        "v5"
+        "v6"
     };
 }
 

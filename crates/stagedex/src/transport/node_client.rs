@@ -277,7 +277,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let router = Router::new()
             .route(
-                "/internal/v5/same",
+                "/internal/v6/same",
                 post(async || append_checksum("answer".into())),
             )
             .route("/internal/v1/other", post(async || "answer"))

@@ -9,7 +9,7 @@ use stagedex::local_cluster::{ClusterOptions, Role};
 
 use crate::api::fixture::{EXECUTABLE, Fixture, assert_error, count_query_rows, send_request};
 
-const PROTOCOL_VERSION: &str = "v5";
+const PROTOCOL_VERSION: &str = "v6";
 const API_KEY: &str = "test-full-key";
 const READ_KEY: &str = "test-read-key";
 const CLUSTER_KEY: &str = "test-cluster-key";

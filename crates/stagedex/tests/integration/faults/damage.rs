@@ -232,7 +232,7 @@ async fn damaged_committed_file_gives_an_error_that_names_it() {
 
 #[tokio::test]
 async fn damaged_record_of_a_dead_query_node_stops_no_other_node() {
-    const KEY: &str = "data/query-tier/v5/nodes/0123456789abcdef";
+    const KEY: &str = "data/query-tier/v6/nodes/0123456789abcdef";
     let cluster = FaultCluster::start(|_| ()).await;
     let request = prepare_table(&cluster).await;
     let node = cluster.get_process(Role::QueryNode, 0);
