@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../docs/known-issues.md), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of H51 is a Rust test. The exceptions are K21, K23 and K24, which are gaps in measurements and tests. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of L75 is a Rust test. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -76,7 +76,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L72 | An update stores row numbers of float32 or of a category | Fixed | [1](l72-float-index-in-an-update.md) |
 | L73 | A named pandas index rounds integers beside a null | Fixed | [1](l73-named-index-with-a-null.md) |
 | L74 | Categorical times lose their zone with pyarrow before 25 | Fixed | [1](l74-categorical-times.md) |
-| L75 | A metadata object with another one's content is trusted | Fixed | [1](l75-metadata-object-with-other-content.md), [2](l75-chunk-without-a-pinned-version.md), [3](l75-records-bound-to-keys.md) |
+| L75 | A metadata object with another one's content is trusted | Partly fixed | [1](l75-metadata-object-with-other-content.md), [2](l75-chunk-without-a-pinned-version.md), [3](l75-records-bound-to-keys.md), [4](l75-unbound-chunk-with-earlier-content.md) |
 | L80 | A JSON map stores one key twice | Fixed | [1](l80-json-map-with-equal-keys.md) |
 | L81 | A nested pandas `Period` is stored as its ordinal | Fixed | [1](l81-nested-period.md) |
 | L82 | A Python write with an idempotency key shifts nested fixed-size lists | Fixed | [1](l82-keyed-write-of-nested-fixed-size-lists.md) |
@@ -84,8 +84,28 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | L84 | An upsert of a snapshot keeps a random row of a repeated key | Fixed | [1](../input-check.md) |
 | L85 | CSV turns hexadecimal codes and long decimals into other numbers | Fixed | [1](../input-check.md) |
 | L86 | An upserting import erases a column that only some objects lack | Fixed | [1](../release-check-0-5.md#findings) |
-| L87 | A delayed request of a repair brings back an older head | Fixed | [1](l87-delayed-request-of-a-repair.md) |
+| L87 | A delayed request of a repair brings back an older head | Fixed | [1](l87-delayed-request-of-a-repair.md), [2](l87-late-swap-on-minio.md) |
 | L88 | A repair drops the last commit of a swap that had several | Fixed | [1](l88-repair-drops-the-last-commit-of-a-swap.md) |
+| L100 | Imports with `if_greater` delete rows of a repeated key | Fixed | [1](l100-repeated-keys-in-imports.md), [2](replace-reports-no-discarded-rows.md) |
+| L101 | A `replace` without `since_version` undoes writes | Fixed | [1](l101-replace-without-since-version.md) |
+| L102 | Imports erase stored values | Fixed | [1](l102-column-that-no-snapshot-file-has.md), [2](l102-imports-skip-checks-of-omitted-values.md) |
+| L103 | An Iceberg partition with a special name imports as null | Fixed | [1](l103-iceberg-partition-names.md) |
+| L104 | The repeat of an undone write reports success | Fixed | [1](l104-repeat-of-undone-write.md) |
+| L105 | A `replace` reads a group's net effect | Fixed | [1](l105-replace-reads-net-effect-of-group.md) |
+| L106 | Repeated commands and staged appends double rows | Fixed | [1](l106-staged-append-after-restore.md), [2](l106-write-commands-without-a-key.md) |
+| L107 | Values change without an error | Partly fixed | [1](l107-empty-list-in-a-snapshot.md), [2](l107-empty-string-and-nan-become-null.md), [3](l107-numbers-lose-digits.md) |
+| L108 | A write stores fewer rows than its input | Fixed | [1](l108-record-taken-for-a-header.md), [2](l108-truncated-duckdb-relation.md) |
+| L109 | A grouped update stores the values below a null struct | Fixed | [1](l109-values-below-a-null-struct.md) |
+| L110 | `if_greater` compares times and numbers as bytes | Fixed | [1](l110-if-greater-compares-bytes.md) |
+| L111 | Writes fit no serial order | Partly fixed | [1](l111-files-apply-out-of-order-or-in-part.md), [2](l111-refused-write-commits-later.md), [3](l111-upserting-import-serial-order.md) |
+| L112 | A commit publishes a file that was lost while its build waited | Fixed | [1](l112-files-lost-while-a-build-waits.md) |
+| L113 | A repair drops commits silently | Partly fixed | [1](l113-repair-discards-commits-silently.md) |
+| L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
+| L115 | A forward step of the store's clock frees keys and versions | Partly fixed | [1](l115-forward-step-of-the-store-clock.md) |
+| L116 | A store that restarted empty accepts writes | Fixed | [1](l116-endpoint-restarted-empty.md) |
+| L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
+| L118 | A skipped row widens its columns | Open | [1](l118-skipped-row-widens-columns.md) |
+| L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -137,6 +157,20 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | A57 | A damaged listing hides a node that serves a dropped table | Fixed | [1](a57-damaged-listing-of-nodes.md) |
 | A60 | A damaged record hides a node that serves a dropped table | Fixed | [1](a60-damaged-node-record.md) |
 | A61 | A replacement keeps an obsolete row of a repeated key after a compaction | Fixed | [1](../replace-if-greater.md#following-rows-through-compactions) |
+| A100 | Low recall under filters and after writes | Partly fixed | [1](a100-vector-recall.md), [2](n4-rebuild-forgets-sampled-queries.md) |
+| A101 | `collapse` restarts the ranks | Fixed | [1](a101-collapse-restarts-ranks.md) |
+| A102 | Alternatives match or rank wrongly | Partly fixed | [1](a102-rules-of-alternatives.md) |
+| A103 | One cell makes a CSV column text | Fixed | [1](a103-one-field-makes-a-column-text.md) |
+| A104 | A `vector_key` query misses its own write | Fixed | [1](a104-vector-key-misses-own-write.md) |
+| A105 | Large boosts overflow, and a facet's bound is rounded | Fixed | [1](a105-large-boosts-and-long-bounds.md) |
+| A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
+| A107 | The check before publishing misleads | Fixed | [1](a107-compare-ignores-counts-and-facets.md), [2](a107-superseded-adopted-index.md) |
+| A108 | Options are dropped silently | Fixed | [1](a108-dropped-options.md) |
+| A109 | With many tables, `bounded` answers are too stale | Open | |
+| A110 | Monitoring misleads | Fixed | [1](a110-lost-head-reported-as-absent.md), [2](a110-night-without-an-alert.md), [3](a110-recall-of-appended-rows.md), [4](a110-verify-stops-at-the-first-object.md) |
+| A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
+| A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
+| A113 | A dropped table is served during an upgrade | Fixed | [1](a113-stale-reads-under-an-earlier-leader.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -162,6 +196,11 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
 | M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md) |
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
+| M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
+| M101 | Queries allocate outside the pool | Open | |
+| M102 | Writes are outside the pool | Open | |
+| M103 | Work outlives its request | Open | |
+| M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
 | H3 | A rebuild on a nearly full tier commits unloaded shards | Fixed | [1](h3-rebuild-without-room.md), [2](h3-eviction-without-the-store.md), [3](../shard-count.md) |
@@ -170,13 +209,13 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |
 | H7 | Pins starve under commits | Fixed | [1](h7-pins-starve-under-commits.md) |
 | H8 | A burst of deletes stalls a table | Fixed | [1](h8-burst-of-deletes.md) |
-| H9 | Writes starve | Fixed | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
+| H9 | Writes starve | Partly fixed; see H105 | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
 | H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
 | H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
 | H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md), [5](../table-repair.md) |
 | H13 | A truncated file is never reported | Fixed | [1](h13-truncated-file-store-object.md) |
 | H14 | Disconnects leak transactions; a full file store cannot be emptied | Fixed | [1](h14-disconnect-during-open.md) |
-| H15 | Clients hang, overrun their timeouts, or give up early | Fixed | [1](h15-requests-without-timeout.md), [2](h15-response-cut-in-headers.md), [3](h15-waiting-for-a-build.md) |
+| H15 | Clients hang, overrun their timeouts, or give up early | Partly fixed; see H106 | [1](h15-requests-without-timeout.md), [2](h15-response-cut-in-headers.md), [3](h15-waiting-for-a-build.md) |
 | H16 | `stagedex up` exits after 60 s | Fixed | [1](h16-up-exits-after-60-s.md) |
 | H17 | Text queries time out after an upgrade from 0.2.0 | Partly fixed | [1](h17-unloaded-parts-of-format-1.md) |
 | H18 | A swept file is reported as damaged | Fixed | [1](h18-files-of-a-stale-version.md), [2](h18-files-of-an-aborted-write.md) |
@@ -187,13 +226,13 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H23 | A hung cache disk delays every write | Fixed | [1](h23-hung-cache-disk.md) |
 | H24 | An index restore starves under appends | Fixed | [1](h24-index-restore-under-appends.md) |
 | H25 | One unreadable table stops the cleanup and takeover of all | Fixed | [1](h25-one-table-stops-all.md) |
-| H26 | A file store without inodes never recovers | Fixed | [1](h26-file-store-without-inodes.md) |
+| H26 | A file store without inodes never recovers | Partly fixed; see H108 | [1](h26-file-store-without-inodes.md) |
 | H27 | `verify` waits for workers without the store | Fixed | [1](h27-verify-on-worker-without-store.md) |
 | H28 | A node with a slow store finds no leader | Fixed | [1](h28-slow-read-of-the-lease.md) |
 | H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
 | H31 | Queries of near-duplicates fail during a store outage | Partly fixed | [1](h31-exact-ranking-in-an-outage.md) |
 | H32 | A merge with a long task never commits | Fixed | [1](h32-merge-with-a-long-task.md) |
-| H33 | Large uncached results block cached queries | Fixed | [1](h33-result-memory-blocked-cached-queries.md), [pool](../memory-pool.md) |
+| H33 | Large uncached results block cached queries | Partly fixed; see H103 | [1](h33-result-memory-blocked-cached-queries.md), [pool](../memory-pool.md) |
 | H34 | A short pause in an outage blocks cached queries | Fixed | [1](h34-pause-during-an-outage.md) |
 | H35 | A creation restarts its own wait for a dropped name | Fixed | [1](h35-creation-restarted-its-wait.md) |
 | H40 | One damaged listing refuses a healthy table's writes | Fixed | [1](h40-damaged-listing-refuses-writes.md) |
@@ -205,7 +244,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H48 | A read of a data file with a wrong layout never returns | Fixed | [1](h48-layout-marks-vectors-as-generic.md) |
 | H49 | A former leader's delayed log record replaces a lost one, and a build mixes task outputs | Fixed | [1](h49-delayed-record-replaces-a-lost-fence.md) |
 | H50 | One damaged ETag disables a table on a node, or stalls its writes | Fixed | [1](h50-damaged-etag.md) |
-| H51 | One damaged status fails a build or a write | Partly fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md), [3](h51-missing-head.md) |
+| H51 | One damaged status fails a build or a write | Fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md), [3](h51-missing-head.md), [4](h51-applied-write-counted-as-refused.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
 | H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
@@ -220,6 +259,31 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
 | H70 | Vector queries with a rare filter time out on a cold node | Fixed | [1](h70-rare-filters-on-a-cold-node.md) |
+| H100 | One write makes its whole group commit alone | Open | |
+| H101 | A `replace` with `if_greater` never ends | Open | |
+| H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
+| H103 | One kind of query fails the others | Open | |
+| H104 | The wait before a commit covers the wrong files | Open | |
+| H105 | Writes starve behind pins and each other | Open | |
+| H106 | Clients do not leave a paused node | Open | |
+| H107 | Placement unloads what is being queried | Open | |
+| H108 | A nearly full file store blocks a drop | Open | |
+| H109 | A lasting answer counts as an endless outage | Open | |
+| H110 | A cancelled step leaves things behind | Open | |
+| H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
+| H112 | Queries cost time for every row | Open | |
+| H113 | Writes fail or slow a large `replace` | Partly fixed | [1](../whole-key-resolution.md) |
+| H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
+| H115 | Each commit costs a query node time for all files | Open | |
+| H116 | A new leader reads every version before cleanup | Open | |
+| H117 | A rebuild with appends overloads the tier | Open | |
+| H118 | An ejection overloads the other nodes | Open | |
+| H119 | A failed log write ends its task | Fixed | [1](h119-failed-log-write.md) |
+| H120 | A 400 of the token service fails builds and queries | Open | [1](h120-token-service-error.md) |
+| H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
+| H122 | The file store refuses writes after one I/O error | Open | [1](h122-file-store-after-an-io-error.md) |
+| H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
+| H124 | The head grows while an append is staged | Open | [1](h124-head-grows-while-staged.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -262,7 +326,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P40 | An import widens a column that has a text index | Fixed | [1](p40-import-into-text-indexed-dates.md) |
 | P41 | A result with a date beyond the year 9999 cannot be converted | Fixed | [1](p41-date-beyond-python.md) |
 | P42 | JSON Lines refuse some values of JSON results | Fixed | [1](p42-json-result-written-back.md) |
-| P43 | A repeated write of dicts conflicts after its map column is removed | Open | [1](p43-repeated-map-write.md) |
+| P43 | A repeated write of dicts conflicts after its map column is removed | Fixed | [1](p43-repeated-map-write.md) |
 | P44 | A nested view type fails with pyarrow 21 | Fixed | [1](p44-nested-view-with-pyarrow-21.md) |
 | P45 | A restore that removes an added column fails an open append or import that never had it | Fixed | [1](p45-restore-refuses-rows-without-the-column.md) |
 | P50 | A refused creation keeps its idempotency key | Fixed | [1](p50-key-of-a-refused-creation.md) |
@@ -270,6 +334,17 @@ A bug that is not wholly fixed has a line in the [known issues](../../docs/known
 | P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
 | P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
+| P100 | Deleted rows stay beyond their limit | Open | |
+| P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md) |
+| P102 | Valid queries are refused | Open | |
+| P103 | Ordinary writes are refused | Open | |
+| P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |
+| P105 | A widening breaks a filter on two columns | Open | [1](p105-comparison-of-two-columns.md) |
+| P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
+| P107 | A restore of indexes keeps a purged value | Open | [1](p107-index-restore-after-a-purge.md) |
+| P108 | The drop of a later index ends a staged rebuild | Open | [1](p108-dropped-adopted-index.md) |
+| P109 | A purge ends a staged build of another index | Open | [1](p109-purge-ends-a-staged-build.md) |
+| P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
