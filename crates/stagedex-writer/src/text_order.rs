@@ -30,11 +30,15 @@ struct Number {
 }
 
 impl Number {
-    /// An exponent needs a sign or a decimal point, since `12e3` may be a hexadecimal id.
+    /// An exponent needs a decimal point, or a sign and a mantissa of one digit, as in a printed float.
+    /// `12e3` may be a hexadecimal id, and `12e-3` one with a counter.
     fn parse(text: &str) -> Option<Self> {
         let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
         let (mantissa, exponent) = match unsigned.split_once(['e', 'E']) {
-            Some((mantissa, exponent)) if unsigned.contains(['.', '-', '+']) => {
+            Some((mantissa, exponent))
+                if mantissa.contains('.')
+                    || (mantissa.len() == 1 && exponent.starts_with(['-', '+'])) =>
+            {
                 (mantissa, exponent.parse::<i32>().ok()?)
             }
             _ => (unsigned, 0),
@@ -73,7 +77,7 @@ mod tests {
 
     #[test]
     fn times_and_numbers_compare_by_value_and_other_texts_by_bytes() {
-        let ascending_series: [&[&str]; 4] = [
+        let ascending_series: [&[&str]; 5] = [
             &[
                 "2024-01-31",
                 "2024-01-31T12:00:00+03:00",
@@ -100,6 +104,12 @@ mod tests {
                 "1800000000000000000001",
             ],
             &["0fff", "1000", "1e10", "2000", "9e00", "a000"],
+            &[
+                "6782451d-0009",
+                "6782451e-0001",
+                "6782451e-0002",
+                "6782451f-0001",
+            ],
             &["", "-", ".", "1.10.0", "1.9.0", "e", "v10", "v9"],
         ];
         for texts in ascending_series {
