@@ -23,6 +23,8 @@ Two cases have no right answer, because the source may or may not reflect a writ
 - **Appends with the source's greatest value.** The source may have some of them. The table's rows stay.
 - **A filter deletes a row that the source has changed.** In 0.5.0 the key was deleted. That remains so unless the table still has a row of the key from `since_version`, which shows that the delete meant a row. "No source row matches the filter" was rejected as the test: after an upsert has replaced two rows and a filter has deleted the new one, it revives one of the two.
 
+An `update` with `if_greater` can change only some rows of a key. If a filter then deletes the changed row, it need not match the source's old copy, and no written row is left to show the update. The first version therefore revived that copy. The history now records the keys of updates, and such a key counts as written for as long as it has a row from `since_version`. Two cheaper tests were rejected on paper. "Any delete by filter keeps the table's rows" also discards the source's changes after an ordinary delete. "The deleted row's fragment is newer than `since_version`" is also true after a compaction.
+
 ## `upsert`
 
 The source has one row of each key, in one group, so the task that holds the group can decide. After the first round, it searches the table for each key that has gained a row, has lost one while the group has skipped rows, or was found both greater and not greater. It stays a join, because the source has no key lookups.
@@ -33,5 +35,6 @@ The source has one row of each key, in one group, so the task that holds the gro
 | --- | --- | --- |
 | The first catch-up of a `replace` | 3 rounds | 4 rounds |
 | A later one, after upserts and deletes by key | Every group reads its keys | A search for the changed keys. Without any index, a source of unordered keys has no lookups, and one task reads all its keys. |
+| An `update`, or a group of different writes | No record of its keys | Its keys are recorded and read like those of a delete |
 | A later one, after a delete by filter | 3 rounds | 4 rounds |
 | An `upsert` with `if_greater` that has skipped a row | A round after new rows | Also after deletes |

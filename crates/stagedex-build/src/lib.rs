@@ -95,6 +95,7 @@ pub use resolution_tasks::{
     HISTORY_STAGE, HistoryOutput, HistoryParameters, KeySelection, RESOLUTION_STAGE,
     ResolutionParameters, ResolvedRows, extend_columns,
 };
+pub use resolved_rows::decode_comparison_message;
 pub use row_match::{MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck, RowSet};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{

@@ -51,6 +51,9 @@ pub struct Deletes {
     pub filters: Vec<String>,
     /// Those of the rows that `filters` deleted. Other rows of these keys may remain.
     pub matched_keys: Vec<Key>,
+    /// Those of the rows that an update may have replaced. A filter that deletes the new row need not
+    /// match the source's copy of the old one.
+    pub updated_keys: Vec<Key>,
 }
 
 /// The `parameters` of a graph of [`COMPARISON_STAGE`].
@@ -106,12 +109,14 @@ pub struct KeySelection {
     pub delete_files: Vec<FileRef>,
 }
 
-/// Rows of the source. No later write removes one from either set.
+/// Rows of the source. No later write removes one from any of the sets.
 #[derive(Default, Serialize, Deserialize)]
 pub struct SourceDeletions {
     pub deleted: RowSet,
     /// Those whose key is among the [`Deletes::matched_keys`].
     pub of_matched_keys: RowSet,
+    /// Those whose key is among the [`Deletes::updated_keys`].
+    pub of_updated_keys: RowSet,
 }
 
 /// The `metadata` of the output of a task of [`RESOLUTION_STAGE`]. It overrides earlier rounds.

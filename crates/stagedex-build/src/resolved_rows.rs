@@ -14,17 +14,28 @@ use crate::resolution_tasks::{
 };
 use crate::{LoggedBuild, MatchedRows, RowSet};
 
+/// Decodes the logged parameters or output of a task that compares an import with stored rows. Those of
+/// 0.5.0 are shorter, and hold decisions on single rows, from which those on keys cannot be derived.
+pub fn decode_comparison_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    codec::decode(bytes).map_err(|cause| {
+        Error::invalid_input(format!(
+            "an earlier release compared this import with the table's rows; no row was changed, so \
+             repeat it with `stagedex build retry` ({cause})"
+        ))
+    })
+}
+
 /// Decodes the `metadata` of each accepted task of `job`.
 pub(crate) fn decode_outputs<T: DeserializeOwned>(job: &Job) -> impl Iterator<Item = Result<T>> {
     let outputs = job.list_accepted();
-    outputs.map(|accepted| codec::decode(&accepted.output.metadata))
+    outputs.map(|accepted| decode_comparison_message(&accepted.output.metadata))
 }
 
 /// Returns the output of the last task of `job`, which is complete.
 pub(crate) fn decode_history_end(job: &Job) -> Result<HistoryOutput> {
     let last = job.list_accepted().last();
     let last = last.ok_or_else(|| Error::internal("the history job has no output"))?;
-    codec::decode(&last.output.metadata)
+    decode_comparison_message(&last.output.metadata)
 }
 
 /// Returns the last version whose writes `logged`, which is complete, has read.
@@ -97,6 +108,7 @@ impl Decisions {
             let output = output?;
             rows.deletions.deleted.add_rows(output.deletions.deleted);
             (rows.deletions.of_matched_keys).add_rows(output.deletions.of_matched_keys);
+            (rows.deletions.of_updated_keys).add_rows(output.deletions.of_updated_keys);
             (rows.kept_stored_rows).remove_rows(&output.dropped_stored_rows);
             rows.kept_stored_rows.add_rows(output.kept_stored_rows);
             (rows.dropped_source_rows).remove_rows(&output.kept_source_rows);
@@ -144,5 +156,17 @@ impl KeptRows {
                 discarded: decisions.into_discarded_rows(),
             },
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resolved_rows_of_0_5_ask_for_a_retry() {
+        let logged = codec::encode(&<[RowSet; 4]>::default());
+        let result = decode_comparison_message::<ResolvedRows>(&logged);
+        assert!(result.is_err_and(|error| error.to_string().contains("stagedex build retry")));
     }
 }

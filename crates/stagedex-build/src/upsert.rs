@@ -7,7 +7,7 @@
 //! | A skipped row is compared again when a stored row of its key is deleted | The commit fits no serial order with that delete |
 //! | A restore is a conflict | It misses the revived rows of fragments that it has matched |
 
-use stagedex_core::{Error, FragmentId, Result, codec};
+use stagedex_core::{Error, FragmentId, Result};
 use stagedex_table::{Change, Head, Manifest};
 
 use crate::build_kind::{BuildKind, BuildView};
@@ -15,7 +15,7 @@ use crate::import::{Import, link_to_fragments};
 use crate::job::Job;
 use crate::join_plan::JoinPlanner;
 use crate::replacement::list_missing_columns;
-use crate::resolved_rows::decode_outputs;
+use crate::resolved_rows::{decode_comparison_message, decode_outputs};
 use crate::{
     JobPlan, LoggedBuild, MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck,
     RowSet,
@@ -77,7 +77,7 @@ fn find_outdated_version(view: &BuildView<'_>, matches: &Matches) -> Result<Opti
     let Some(job) = job.filter(|_| matches.skipped.count_rows() > 0) else {
         return Ok(None);
     };
-    let version = codec::decode::<MatchParameters>(&job.plan.graph.parameters)?.version;
+    let version = decode_comparison_message::<MatchParameters>(&job.plan.graph.parameters)?.version;
     Ok((version < view.latest.row_version).then_some(version))
 }
 

@@ -82,6 +82,13 @@ impl AttemptMemory {
         state.check_total_bytes(bytes + state.overhead_bytes)
     }
 
+    /// Whether a reservation can cover `bytes` of the task's own data, beside the attempt's thread and
+    /// scans. [`Self::require_task_bytes`] also accepts more, and then reserves the whole capacity.
+    pub fn can_reserve_task_bytes(&self, bytes: u64) -> Result<bool> {
+        let state = self.0.lock();
+        Ok(bytes + state.overhead_bytes <= state.get_budget()?.get_capacity_bytes())
+    }
+
     /// Like [`Self::require_overhead_bytes`], but never exceeds the worker's limit. Beyond the
     /// worker's capacity, the attempt restarts alone and with only `min_task_bytes`.
     pub fn fit_overhead_bytes(&self, bytes: u64, min_task_bytes: u64) -> Result<()> {

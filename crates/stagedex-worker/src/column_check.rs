@@ -10,9 +10,17 @@ use stagedex_rows::find_field_values;
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::key_rows::{format_key, read_keys};
 
+/// Release 0.5.0 logged the names of columns instead of paths.
+fn decode_paths(parameters: &[u8]) -> Result<Vec<FieldPath>> {
+    codec::decode(parameters).or_else(|_| {
+        let names: Vec<String> = codec::decode(parameters)?;
+        Ok(names.into_iter().map(|name| vec![name]).collect())
+    })
+}
+
 pub(crate) fn run_column_check(lease: &Lease, files: &AttemptFiles) -> Result<TaskOutput> {
     let (schema, slices) = (&lease.assignment.schema, &lease.assignment.slices);
-    let paths: Vec<FieldPath> = codec::decode(&lease.assignment.graph_parameters)?;
+    let paths = decode_paths(&lease.assignment.graph_parameters)?;
     let fragment_files = FragmentFiles(files);
     let reader = fragment_files.create_reader(schema.clone());
     files.resume_computing()?;

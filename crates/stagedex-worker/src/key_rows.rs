@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, UInt32Array, new_empty_array};
 use stagedex_build::{MATCHED_ROW_BYTES, RowSet};
-use stagedex_core::{Error, Fragment, FragmentSlice, Key, Result, RowAddress, Schema};
+use stagedex_core::{Error, ErrorKind, Fragment, FragmentSlice, Key, Result, RowAddress, Schema};
 use stagedex_index::{
     KeyColumn, KeyColumnBuilder, RowBatch, RowSource, get_arrow_type, narrow_key_search,
 };
@@ -15,6 +15,10 @@ use stagedex_scalar::create_slices;
 use stagedex_writer::{find_invalid_order_value, find_order_column};
 
 use crate::context::AttemptFiles;
+use crate::memory::MIB;
+
+/// A search may always use this much, since the task's other data does not shrink with it.
+const MIN_SEARCH_BYTES: u64 = 16 * MIB;
 
 /// Returns the first column of `batch`.
 pub(crate) fn read_keys(batch: &RowBatch) -> Result<KeyColumn> {
@@ -53,6 +57,26 @@ pub(crate) fn select_slices(fragments: &[Arc<Fragment>], rows: &RowSet) -> Vec<F
     selected.flatten().collect()
 }
 
+/// Passes `keys` to `visit` in batches of at most `max_key_count`. After `TooLarge`, it repeats the keys
+/// of that batch, and continues with half as many in each.
+pub(crate) fn visit_key_batches(
+    mut keys: &[Key],
+    mut max_key_count: usize,
+    mut visit: impl FnMut(&[Key]) -> Result<()>,
+) -> Result<()> {
+    while !keys.is_empty() {
+        let (batch, remaining_keys) = keys.split_at(max_key_count.min(keys.len()));
+        match visit(batch) {
+            Ok(()) => keys = remaining_keys,
+            Err(error) if error.kind == ErrorKind::TooLarge && batch.len() > 1 => {
+                max_key_count = batch.len().div_ceil(2);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
 pub(crate) struct KeySearch<'a> {
     pub files: &'a AttemptFiles,
     pub reader: &'a dyn RowSource,
@@ -78,7 +102,7 @@ pub(crate) struct KeyRow {
 
 impl KeySearch<'_> {
     /// Returns the rows of `keys`, which are distinct and ascending, in `fragments`. The task already
-    /// holds `held_bytes`.
+    /// holds `held_bytes`. Fails with `TooLarge` if the worker cannot hold the rows of several keys.
     pub fn find_rows(
         &self,
         keys: &[Key],
@@ -87,6 +111,19 @@ impl KeySearch<'_> {
     ) -> Result<KeyRows> {
         let column = &self.schema.columns[find_order_column(self.schema, self.if_greater)?];
         let mut arrays = vec![new_empty_array(&get_arrow_type(&column.column_type)?)];
+        let require_bytes = |row_bytes: u64| {
+            let search_bytes = MATCHED_ROW_BYTES * keys.len() as u64 + row_bytes;
+            let memory = &self.files.memory;
+            if keys.len() > 1
+                && search_bytes > MIN_SEARCH_BYTES
+                && !memory.can_reserve_task_bytes(held_bytes + search_bytes)?
+            {
+                let message = format!("the rows of {} keys exceed --memory-limit", keys.len());
+                return Err(Error::new(ErrorKind::TooLarge, message));
+            }
+            memory.require_task_bytes(held_bytes + search_bytes)
+        };
+        require_bytes(0)?;
         let key_indexes = HashMap::<_, u32>::from_iter(keys.iter().zip(0..));
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
         let slices = match keys.is_empty() {
@@ -119,8 +156,7 @@ impl KeySearch<'_> {
             size_bytes +=
                 2 * (measure_array(&values) + (offsets.len() * size_of::<KeyRow>()) as u64);
             arrays.push(values);
-            let key_bytes = MATCHED_ROW_BYTES * keys.len() as u64;
-            (self.files.memory).require_task_bytes(held_bytes + key_bytes + size_bytes)
+            require_bytes(size_bytes)
         })?;
         rows.sort_by_key(|row| row.key_index);
         let arrays = Vec::from_iter(arrays.iter().map(Arc::as_ref));

@@ -6,7 +6,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
-use stagedex_build::{MATCHED_ROW_BYTES, MatchOutput, MatchParameters, Recheck, RowSet};
+use stagedex_build::{
+    MATCHED_ROW_BYTES, MatchOutput, MatchParameters, Recheck, RowSet, decode_comparison_message,
+};
 use stagedex_core::{
     Error, Fragment, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
 };
@@ -16,7 +18,9 @@ use stagedex_writer::{compare_order_values, find_order_column};
 
 use crate::column_check::{MissingValues, check_dropped_rows};
 use crate::context::{AttemptFiles, FragmentFiles};
-use crate::key_rows::{KeySearch, check_source_values, read_keys, select_slices};
+use crate::key_rows::{
+    KeySearch, check_source_values, read_keys, select_slices, visit_key_batches,
+};
 use crate::memory::MIB;
 use crate::table_versions::TableVersions;
 
@@ -25,7 +29,7 @@ const MIN_CHUNK_BYTES: u64 = 16 * MIB;
 
 pub(crate) fn run_row_match(versions: TableVersions<'_>) -> Result<TaskOutput> {
     let (assignment, files) = (&versions.lease.assignment, versions.files);
-    let parameters: MatchParameters = codec::decode(&assignment.graph_parameters)?;
+    let parameters: MatchParameters = decode_comparison_message(&assignment.graph_parameters)?;
     let mut columns = vec![assignment.schema.key.as_str()];
     if let Some(name) = &parameters.if_greater {
         find_order_column(&assignment.schema, name)?;
@@ -259,9 +263,13 @@ impl Join<'_> {
     /// replaces them only if it is greater than each.
     fn recheck_chunk(&mut self, chunk: &Chunk, recheck: &Recheck, if_greater: &str) -> Result<()> {
         let keys = self.collect_changed_keys(chunk, recheck)?;
-        if keys.is_empty() {
-            return Ok(());
-        }
+        visit_key_batches(&keys, keys.len(), |batch| {
+            self.recheck_keys(chunk, batch, if_greater)
+        })
+    }
+
+    /// `keys` are of `chunk`, distinct and ascending.
+    fn recheck_keys(&mut self, chunk: &Chunk, keys: &[Key], if_greater: &str) -> Result<()> {
         let search = KeySearch {
             files: self.versions.files,
             reader: self.reader,
@@ -270,7 +278,7 @@ impl Join<'_> {
         };
         let fragments = self.versions.load_fragments(self.parameters.version)?;
         let held_bytes = MATCHED_ROW_BYTES * chunk.addresses.len() as u64;
-        let stored = search.find_rows(&keys, &fragments, held_bytes)?;
+        let stored = search.find_rows(keys, &fragments, held_bytes)?;
         let (compare, mut replaced) =
             (chunk.compare_with(Some(&stored.values))?, RowSet::default());
         for (key_index, key) in keys.iter().enumerate() {

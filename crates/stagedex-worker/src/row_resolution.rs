@@ -3,13 +3,16 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use stagedex_build::{KeySelection, MATCHED_ROW_BYTES, ResolutionParameters, ResolvedRows, RowSet};
+use stagedex_build::{
+    KeySelection, MATCHED_ROW_BYTES, ResolutionParameters, ResolvedRows, RowSet,
+    decode_comparison_message,
+};
 use stagedex_core::{Error, Fragment, Key, Result, TaskOutput, codec};
 use stagedex_writer::compare_order_values;
 
 use crate::column_check::check_dropped_rows;
 use crate::context::FragmentFiles;
-use crate::key_rows::{KeyRow, KeySearch, format_key, read_keys, select_slices};
+use crate::key_rows::{KeyRow, KeySearch, format_key, read_keys, select_slices, visit_key_batches};
 use crate::table_versions::TableVersions;
 use crate::write_history::visit_deletes;
 
@@ -36,7 +39,8 @@ struct KeyState {
     unchanged: Option<usize>,
     written: Option<usize>,
     stored_row_count: usize,
-    /// Whether a written row is no greater than `unchanged`.
+    /// Whether a written row is no greater than `unchanged`, or an update has skipped that row. The
+    /// updated row may have been deleted since.
     has_unraised_row: bool,
 }
 
@@ -48,17 +52,19 @@ impl KeyState {
         if unchanged.is_some_and(|(stored, source)| compare(stored, source).is_gt()) {
             return Some(Decision::Table);
         }
-        let (Some(source), Some(written)) = (self.live_source, self.written) else {
-            return Some(match self.live_source {
-                Some(_) => Decision::Source,
-                None => Decision::Written,
-            });
+        let Some(source) = self.live_source else {
+            return Some(Decision::Written);
         };
-        let stored = self.unchanged.into_iter().chain([written]);
+        if self.written.is_none() && !self.has_unraised_row {
+            return Some(Decision::Source);
+        }
+        let stored = self.unchanged.into_iter().chain(self.written);
         match stored.map(|stored| compare(stored, source)).max()? {
             Ordering::Greater => Some(Decision::Table),
-            // The source may reflect only some of the appends of one value.
-            Ordering::Equal if self.stored_row_count > 1 => Some(Decision::Table),
+            // The source may reflect only some of the writes that left the greatest value equal.
+            Ordering::Equal if self.stored_row_count > 1 || self.has_unraised_row => {
+                Some(Decision::Table)
+            }
             _ => (!self.has_unraised_row).then_some(Decision::Source),
         }
     }
@@ -66,7 +72,7 @@ impl KeyState {
 
 pub(crate) fn run_resolution_task(versions: TableVersions<'_>) -> Result<TaskOutput> {
     let (assignment, files) = (&versions.lease.assignment, versions.files);
-    let parameters: ResolutionParameters = codec::decode(&assignment.graph_parameters)?;
+    let parameters: ResolutionParameters = decode_comparison_message(&assignment.graph_parameters)?;
     let fragment_files = FragmentFiles(files);
     let mut resolver = KeyResolver {
         search: KeySearch {
@@ -81,9 +87,10 @@ pub(crate) fn run_resolution_task(versions: TableVersions<'_>) -> Result<TaskOut
     };
     files.resume_computing()?;
     let keys = resolver.collect_keys(&codec::decode(&assignment.task.parameters)?)?;
-    for chunk in keys.chunks(SEARCHED_KEY_COUNT) {
-        resolver.resolve_keys(chunk, measure_keys(&keys))?;
-    }
+    let held_bytes = measure_keys(&keys);
+    visit_key_batches(&keys, SEARCHED_KEY_COUNT, |batch| {
+        resolver.resolve_keys(batch, held_bytes)
+    })?;
     let (search, dropped_rows) = (&resolver.search, &resolver.rows.dropped_stored_rows);
     let slices = select_slices(&resolver.stored, dropped_rows);
     check_dropped_rows(
@@ -153,6 +160,7 @@ impl KeyResolver<'_> {
             for (deleted_keys, marked_rows) in [
                 (deletes.listed_keys, &mut rows.deletions.deleted),
                 (deletes.matched_keys, &mut rows.deletions.of_matched_keys),
+                (deletes.updated_keys, &mut rows.deletions.of_updated_keys),
             ] {
                 let indexes = deleted_keys.iter().flat_map(|it| keys.binary_search(it));
                 for row in indexes.flat_map(|index| source.list_rows(index)) {
@@ -180,6 +188,9 @@ impl KeyResolver<'_> {
                 is_written(row)
                     && unchanged.is_some_and(|it| compare_stored(row.value_index, it).is_le())
             };
+            let updated = [&parameters.deletions, &rows.deletions].map(|it| &it.of_updated_keys);
+            let is_partly_updated =
+                unchanged.is_some() && source_rows.iter().any(|it| contains_row(updated, it));
             let state = KeyState {
                 source: find_greatest(source_rows, |_| true, &compare_source),
                 live_source: find_greatest(
@@ -190,7 +201,7 @@ impl KeyResolver<'_> {
                 unchanged,
                 written: find_greatest(stored_rows, is_written, &compare_stored),
                 stored_row_count: stored_rows.len(),
-                has_unraised_row: stored_rows.iter().any(is_unraised),
+                has_unraised_row: is_partly_updated || stored_rows.iter().any(is_unraised),
             };
             let decision = state.decide_rows(&compare_sides).ok_or_else(|| {
                 Error::conflict(format!(

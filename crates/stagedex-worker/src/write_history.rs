@@ -230,6 +230,10 @@ impl History<'_> {
         self.deletes.listed_keys.extend(listed_keys);
         self.deletes.matched_keys.extend(matched_keys);
         self.deletes.filters.extend(filters);
+        // An upsert replaces all rows of its key, so it leaves no row of `since_version` beside its own.
+        if operation != Operation::Upsert {
+            self.deletes.updated_keys.extend(rows.into_keys());
+        }
         Ok(())
     }
 
@@ -291,7 +295,8 @@ impl History<'_> {
     }
 
     fn count_pending_keys(&self) -> usize {
-        self.deletes.listed_keys.len() + self.deletes.matched_keys.len()
+        let deletes = &self.deletes;
+        deletes.listed_keys.len() + deletes.matched_keys.len() + deletes.updated_keys.len()
     }
 
     fn write_deletes(&mut self) -> Result<()> {

@@ -40,6 +40,7 @@ class Export:
     unchanged_tags: set
     deleted_tags: set = field(default_factory=set)
     matched_keys: set = field(default_factory=set)
+    updated_keys: set = field(default_factory=set)
     has_writes: bool = False
     has_unraised_write: bool = False
     is_restored: bool = False
@@ -47,7 +48,11 @@ class Export:
 
 class TableModel:
     def __init__(self):
-        self.rows, self.export = [], None
+        self.rows, self.export, self.committed_tags = [], None, set()
+
+    def start_version(self):
+        """Begin a group of writes, of which a `replace` sees only the result."""
+        self.committed_tags = {row["tag"] for row in self.rows}
 
     def start_export(self, rows):
         self.export = Export(rows, {row["tag"] for row in self.rows})
@@ -73,6 +78,8 @@ class TableModel:
             stored = select_key(self.rows, row["id"])
             stored = [it for it in stored if not if_greater or it["revision"] < row["revision"]]
             self.swap_rows(stored, [it | row for it in stored])
+            if self.export and any(it["tag"] in self.committed_tags for it in stored):
+                self.export.updated_keys.add(row["id"])
             row_count += len(stored)
         return row_count
 
@@ -107,6 +114,8 @@ class TableModel:
         source = [row for row in source if row["tag"] not in export.deleted_tags]
         if not source or (key in export.matched_keys and not unchanged):
             return written
+        if unchanged and key in export.updated_keys:
+            return stored if get_greatest(stored) >= get_greatest(source) else None
         if not written:
             return source
         if (get_greatest(stored), len(stored)) > (get_greatest(source), 1):

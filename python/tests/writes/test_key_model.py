@@ -117,7 +117,11 @@ class Scenario:
         results = sorted(
             (it for it in results if it[0]), key=lambda it: (it[0]["version"], it[0]["sequence"])
         )
+        version = None
         for result, write in results:
+            if result["version"] != version:
+                version = result["version"]
+                self.model.start_version()
             assert result["row_count"] == write.apply()
             self.counts["grouped"] += result["sequence"] > 0
             on_write()
@@ -167,14 +171,16 @@ class Scenario:
         assert status["state"] != "running"
         return status
 
-    def run_night(self):
+    def run_night(self, is_exact=False):
+        """With `is_exact`, the source is a copy of the rows of `since_version`."""
         generator, model = self.generator, self.model
         model.export, self.lowers_values = None, True
         for _ in range(2):
             self.run_step()
         since_version = self.table.describe()["version"]
         self.snapshots.append((since_version, model.rows, self.added_columns))
-        model.start_export(self.create_export())
+        exact_rows = [dict.fromkeys(self.added_columns) | row for row in model.rows]
+        model.start_export(exact_rows if is_exact else self.create_export())
         source, self.lowers_values = self.upload_source(model.export.rows), generator.random() < 0.1
         if_greater = "revision" if generator.random() < 0.8 else None
         for _ in range(generator.randrange(5 if if_greater else 2)):
@@ -197,6 +203,9 @@ class Scenario:
             self.node.send_post(f"builds/{job.build_id}/publish")
             status = self.wait_for_end(job)
         if status["state"] == "committed":
+            if is_exact:
+                # This holds whatever the model's rules for a key are.
+                self.assert_rows(model.rows)
             self.check_commit(status, model.resolve_export(if_greater))
         else:
             assert any(text in status["error"] for text in allowed_errors), status["error"]
@@ -239,3 +248,34 @@ def test_all_ways_of_writing_equal_the_model(testbed, seed):
     assert scenario.table.verify()["ok"]
     assert scenario.counts["committed"] > 0
     assert scenario.counts["grouped"] > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_replace_with_an_exact_export_changes_no_row(testbed, seed):
+    scenario = Scenario(testbed, seed)
+    for _ in range(NIGHT_COUNT):
+        scenario.run_night(is_exact=True)
+    assert scenario.counts["committed"] > 0
+
+
+def test_model_keeps_all_rows_after_an_exact_export():
+    generator, tags = random.Random(0), itertools.count()
+
+    def create_row():
+        return {"id": 1, "revision": generator.randrange(8), "tag": next(tags)}
+
+    for _ in range(20_000):
+        model = TableModel()
+        model.append_rows([create_row() for _ in range(generator.randrange(4))])
+        model.start_export(list(model.rows))
+        for kind in generator.choices(["append", "upsert", "update", "delete"], k=4):
+            model.start_version()
+            if kind == "append":
+                model.append_rows([create_row()])
+            elif kind == "delete":
+                tag = generator.choice([*model.rows, *model.export.rows, create_row()])["tag"]
+                model.delete_rows(lambda row, tag=tag: row["tag"] == tag)
+            else:
+                getattr(model, f"{kind}_rows")([create_row()], "revision")
+        rows = model.resolve_export("revision")
+        assert rows is None or sorted(map(str, rows)) == sorted(map(str, model.rows))

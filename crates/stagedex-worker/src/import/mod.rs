@@ -16,8 +16,9 @@ mod tasks;
 
 use std::collections::BTreeSet;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Result, Schema};
+use stagedex_core::{Result, Schema, codec};
 use stagedex_lakehouse::TableLayout;
 use stagedex_rows::{FieldPath, InputPart};
 use stagedex_storage::{SourceObject, SourceUrl};
@@ -40,6 +41,12 @@ const MIN_BUFFER_BYTES: u64 = 32 * MIB;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 const MIN_TASK_BYTES: u64 = DECODER_MEMORY_BYTES + FRAGMENT_COPY_COUNT * MIN_FRAGMENT_BYTES;
+
+/// Decodes a logged message, also one of 0.5.0, which lacks the last field of [`RoundParameters`] and of
+/// [`WrittenRows`]. A zero byte encodes `false` and an empty set.
+fn decode_logged<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    codec::decode(bytes).or_else(|_| codec::decode(&[bytes, &[0]].concat()))
+}
 
 /// The `parameters` of a round's graph.
 #[derive(Serialize, Deserialize)]
@@ -90,4 +97,19 @@ struct WrittenRows {
     omitted_columns: BTreeSet<String>,
     /// The struct fields that some rows omit.
     omitted_fields: BTreeSet<FieldPath>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn written_rows_of_0_5_decode_without_omitted_fields() {
+        let logged = codec::encode(&(Vec::<NewFragment>::new(), vec!["id"], vec!["tag"]));
+        let rows: WrittenRows = decode_logged(&logged).unwrap();
+        assert_eq!(Vec::from_iter(rows.supplied_columns), ["id"]);
+        assert_eq!(Vec::from_iter(rows.omitted_columns), ["tag"]);
+        assert!(rows.omitted_fields.is_empty());
+        assert!(decode_logged::<WrittenRows>(&logged[..5]).is_err());
+    }
 }

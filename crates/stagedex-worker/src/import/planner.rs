@@ -142,7 +142,7 @@ impl ImportPlanner for ParquetImportPlanner {
 
     fn list_inputs(&self, assignment: &TaskAssignment) -> Vec<String> {
         let (Ok(RoundParameters { source, .. }), Ok(task)) = (
-            codec::decode(&assignment.graph_parameters),
+            super::decode_logged(&assignment.graph_parameters),
             codec::decode(&assignment.task.parameters),
         ) else {
             return Vec::new();
@@ -182,7 +182,7 @@ fn decode_source(rounds: &[RoundOutputs]) -> Result<SourceFiles> {
 fn decode_outputs<T: DeserializeOwned>(rounds: &[RoundOutputs], round: usize) -> Result<Vec<T>> {
     let outputs = rounds.get(round).into_iter().flatten();
     outputs
-        .map(|output| codec::decode(&output.metadata))
+        .map(|output| super::decode_logged(&output.metadata))
         .collect()
 }
 

@@ -41,7 +41,7 @@ pub(crate) fn run_import_task(
         layout,
         schema,
         is_upsert,
-    } = codec::decode(&lease.assignment.graph_parameters)?;
+    } = super::decode_logged(&lease.assignment.graph_parameters)?;
     let reader = SourceReader::new(sources, policy, files.clone());
     let attempt = ImportAttempt {
         bucket: reader.open_bucket(&source)?,
