@@ -6,8 +6,8 @@ Found by an independent test by a model.
 
 **Cause.** The default was the version at submission, and no export is that new.
 
-**Fix.** Without `since_version`, the import gets 400 unless the table's `write_version` is that of its creation or of a `replace`, which the latest version or the recorded builds show. A new field of the manifest would outlast those records, but no table of 0.5.0 would have it. The message says how to get the version. The leader stores the version that it has checked as the default, so a write between the check and the opening of the transaction is not undone either.
+**Fix.** Without `since_version`, the import gets 400 unless the table's `write_version` is that of its creation or of a `replace` without `if_greater`, which the recorded builds show. The first fix accepted any `replace`; a second independent test showed that a repeat then dropped the writes that `if_greater` had kept. A version's record does not tell the two apart, so it no longer counts. A new field of the manifest would outlast those records, but no table of 0.5.0 would have it. The message says how to get the version. The leader stores the version that it has checked as the default, so a write between the check and the opening of the transaction is not undone either.
 
-**Test.** `test_replace_needs_since_version_after_a_write`.
+**Tests.** `test_replace_needs_since_version_after_a_write`, `test_replace_needs_since_version_after_a_replace_that_kept_a_write`.
 
-**Cost.** A script that omits the option on a table with writers now fails. So does one whose last `replace` is no longer among the recorded builds and is followed by another version, such as a rebuild.
+**Cost.** A script that omits the option on a table with writers now fails. So does one whose last `replace` had `if_greater`, or is no longer among the recorded builds.

@@ -131,9 +131,10 @@ pub(crate) async fn submit_import(
 }
 
 /// Returns the `since_version` of a replacement that names none. Fails unless the table's rows are those
-/// of its creation or of a recorded replacement, because no export is as new as its submission.
+/// of its creation or of a recorded replacement, because no export is as new as its submission. One with
+/// `if_greater` does not count: it may have kept writes that its source lacked.
 async fn resolve_since_version(term: &Term, table: &str, state: &TableState) -> Result<u64> {
-    let (latest, manifest) = (state.head.get_latest()?, state.manifest.as_ref());
+    let manifest = state.manifest.as_ref();
     let manifest = manifest.ok_or_else(|| Error::internal("the table has no manifest"))?;
     let (latest_version, write_version) = (manifest.version.number, manifest.write_version);
     let is_last_write = |state: &TransactionState| {
@@ -147,12 +148,12 @@ async fn resolve_since_version(term: &Term, table: &str, state: &TableState) -> 
         };
         committed.version.number == write_version
             && transaction.operation == Operation::Import
-            && BuildDescription::<ImportRequest>::decode(transaction)
-                .is_ok_and(|it| it.request.mode == ImportMode::Replace)
+            && BuildDescription::<ImportRequest>::decode(transaction).is_ok_and(|it| {
+                it.request.mode == ImportMode::Replace && it.request.if_greater.is_none()
+            })
     };
     // Version 1 creates the table, without rows.
     if write_version == 1
-        || latest.operation == Operation::Replace
         || term
             .leader
             .list_builds(table)

@@ -87,8 +87,8 @@ class AsyncTable:
         `upsert` deletes the other rows of their keys, and takes `if_greater` like `upsert`.
         `replace` commits exactly their rows, with every index rebuilt. It ends in `conflict` if rows
         are written after `since_version`, which is `describe()["version"]` from before the export.
-        That is required if rows were written since the last `replace`. With `if_greater`, it
-        instead keeps greater stored rows, and later writes that raise that column.
+        That is required if rows were written since the last `replace` without `if_greater`. With
+        that, it instead keeps greater stored rows, and later writes that raise that column.
         `publish` and `staged_timeout` are those of `create_index`.
         """
         fields: dict[str, object] = {"source": source, "ignore_extensions": ignore_extensions}

@@ -1,13 +1,16 @@
 """What imports do to repeated keys, to grouped writes and to values that their source lacks."""
 
+import contextlib
 import json
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import IMPORT_PREFIX, require_condition, run_concurrently
-from stagedex import BuildError
+from harness import IMPORT_PREFIX, require_condition, run_concurrently, wait_until
+from harness.data import encode_parquet
+from stagedex import BuildError, ConflictError, InvalidInputError
 
 from .test_replace_if_greater import OPTIONS, write_source_object
 
@@ -56,6 +59,56 @@ def test_replace_decides_on_all_rows_of_a_key(
     status = job.publish()
     assert read_tags(table) == expected
     assert status["discarded_row_count"] == discarded_count
+
+
+@pytest.mark.parametrize("staged_write_count", [0, 1, 2])
+@pytest.mark.parametrize(("revision", "state"), [(9, "committed"), (10, "conflict")])
+def test_replace_revives_no_row_that_was_updated_and_deleted(
+    table, write_source, revision, state, staged_write_count
+):
+    since_version = table.add(create_rows((1, "a", 1), (1, "b", 9)))["version"]
+    source = write_source(create_rows((1, "a", 1), (1, "b", revision)))
+    writes = [
+        lambda: table.update(create_rows((1, "c", 5)), if_greater="revision"),
+        lambda: table.delete("tag = 'c'"),
+    ]
+    for write in writes[: 2 - staged_write_count]:
+        write()
+    job = table.import_parquet(source, since_version=since_version, publish="manual", **OPTIONS)
+    with contextlib.suppress(BuildError):
+        job.wait()
+    for write in writes[2 - staged_write_count :]:
+        write()
+    with contextlib.suppress(BuildError, ConflictError):
+        job.publish()
+    assert (job.status()["state"], read_tags(table)) == (state, "b")
+
+
+def test_replace_needs_since_version_after_a_replace_that_kept_a_write(table, write_source):
+    since_version = table.add(create_rows((1, "a", 1)))["version"]
+    source = write_source(create_rows((1, "a", 1)))
+    table.add(create_rows((2, "b", 2)))
+    table.import_parquet(source, since_version=since_version, **OPTIONS).wait()
+    with pytest.raises(InvalidInputError, match="since_version is required"):
+        table.import_parquet(source, **OPTIONS)
+    assert read_tags(table) == "ab"
+
+
+def test_replace_resolves_repeated_keys_within_the_memory_limit(testbed):
+    def create_revisions(keys, revision):
+        return pa.table({"id": keys, "revision": np.full(len(keys), revision)})
+
+    node, keys = testbed.start_coordinator(), np.arange(200_000)
+    worker = testbed.start_worker(memory_limit_mib=256)
+    table = node.create_table(create_revisions(keys[:1], 3))
+    rows = create_revisions(np.repeat(keys, 30), 3)
+    testbed.write_object("incoming/rows.parquet", encode_parquet(rows))
+    since_version = table.import_parquet(IMPORT_PREFIX).wait()["committed_version"]
+    table.add(create_revisions(keys, 4))
+    job = table.import_parquet(IMPORT_PREFIX, since_version=since_version, **OPTIONS)
+    wait_until(lambda: not worker.is_running() or job.status()["state"] != "running")
+    assert not worker.exceeds_memory_limit()
+    assert job.wait()["discarded_row_count"] == len(rows)
 
 
 def test_replace_names_the_key_of_an_append_that_it_cannot_resolve(table, write_source):
@@ -193,5 +246,6 @@ def test_command_reports_the_discarded_rows(cluster, table, write_source):
     flags = ["--mode=replace", "--if-greater=revision", f"--since-version={since_version}"]
     output = cluster.run_command("import", table.name, source, *flags)
     assert "discarded 1 row of the source" in output
-    output = cluster.run_command("import", table.name, source, *flags[:2], "--json")
+    flags[2] = f"--since-version={table.describe()['version']}"
+    output = cluster.run_command("import", table.name, source, *flags, "--json")
     assert json.loads(output)["discarded_row_count"] == 1

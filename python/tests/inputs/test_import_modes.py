@@ -91,17 +91,19 @@ def test_replace_needs_since_version_after_a_write(table, write_source, if_great
     ]
     for write in writes:
         # Neither a build, a restore of indexes nor a delete of no rows is a write.
-        table.import_parquet(source, mode="replace", **options).wait()
+        table.import_parquet(source, mode="replace").wait()
         version = table.create_index(TextIndex("title")).wait()["committed_version"]
         table.restore(version, indexes_only=True)
         table.delete("id < 0")
         table.import_parquet(source, mode="replace", **options).wait()
+        replace_rows(table, source).wait()
         write()
         version = table.describe()["version"]
         with pytest.raises(InvalidInputError, match=f"version {version} .*stagedex table show"):
             table.import_parquet(source, mode="replace", **options)
         assert table.describe()["version"] == version
         replace_rows(table, source, **options).wait()
+        replace_rows(table, source).wait()
 
 
 def test_replace_refuses_a_source_without_rows_or_without_a_stored_column(table, write_source):

@@ -220,7 +220,7 @@ def test_invalid_column_or_value_fails_the_import(table, write_source):
 def test_empty_table_and_repeated_keys_of_the_source(table, write_source):
     table.import_parquet(write_source(create_rows([1, 2], 2)), **OPTIONS).wait()
     source = write_source(create_rows([1, 2, 2], 1), create_rows([1, 3, 3], 3))
-    table.import_parquet(source, **OPTIONS).wait()
+    table.import_parquet(source, since_version=table.describe()["version"], **OPTIONS).wait()
     assert sorted(read_revisions(table.search())) == [(1, 1), (1, 3), (2, 2), (3, 3), (3, 3)]
 
 

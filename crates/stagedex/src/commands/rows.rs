@@ -38,7 +38,7 @@ pub(crate) struct AppendArgs {
     /// For an import: append, upsert, or replace, which also rebuilds every index
     #[arg(long, default_value = "append", value_parser = parse_variant::<ImportMode>)]
     mode: ImportMode,
-    /// For replace: the version that the source reflects; a later write is a conflict, unless --if-greater resolves it. Read it from `table show` before the export. Required if rows were written since the last replace
+    /// For replace: the version that the source reflects; a later write is a conflict, unless --if-greater resolves it. Read it from `table show` before the export. Required if rows were written since the last replace without --if-greater
     #[arg(long, value_name = "VERSION")]
     since_version: Option<u64>,
     /// For upsert: skip a row unless its value in this column is greater than the stored one. For replace: keep greater stored rows and later writes
