@@ -15,8 +15,13 @@ Found by an independent test by a model.
 
 **Fix.** With several endpoints, a PUT counts only if a concurrent GET finds the endpoint's record. Otherwise it is retried, as in an outage. With one endpoint, the head's condition already fails, so only the creation of a head checks the record. A repair checks all endpoints after its listing, since it would take their objects for lost.
 
-**Left.** Reads of such an endpoint still report `damaged_file`, or a missing table, until its volume is back.
+**A single MinIO.** A second independent test by a model lost 10 of 10 acknowledged appends there: MinIO applies `If-Match` to the missing head. A coordinator whose probe finds such a store now checks its writes as with several endpoints. Two relatives:
+
+- A node that starts on the empty store writes a new record, so the check compares the record's write id. Unlike the ETag, that survives a copy.
+- A repeated PUT was refused before the check had failed, and its read-back found the first attempt on the empty store. A refusal now waits for the check.
+
+**Left.** A coordinator that starts on a single empty store cannot tell it from a new one. Restart it once the volume is back. Reads of such an endpoint still report `damaged_file`, or a missing table, until its volume is back.
 
 **Test.** `test_empty_endpoint.py`.
 
-**Cost.** With `--store-endpoints`, one small GET for each PUT, in parallel, and so up to twice the connections while writing. It was not measured on a fleet.
+**Cost.** With `--store-endpoints`, and for a coordinator on MinIO, one small GET for each PUT, in parallel, and so up to twice the connections while writing. It was not measured on a fleet.

@@ -31,6 +31,10 @@ pub(crate) async fn watch_endpoints(
         .with_retry_timeout(lease_timeout);
     loop {
         store.environment().sleep(lease_timeout).await;
+        // The lease covers a single endpoint.
+        if store.count_endpoints() == 1 {
+            continue;
+        }
         let Err((index, error)) = tolerant_store.check_endpoints().await else {
             continue;
         };

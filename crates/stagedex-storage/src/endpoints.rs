@@ -8,6 +8,7 @@ use object_store::GetOptions;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result};
 
+use crate::record::decode_write_id;
 use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
 use crate::store::RESERVED_DIRECTORY;
 use crate::{Payload, Store};
@@ -50,10 +51,11 @@ impl Store {
         }
     }
 
-    /// Fails, with its index, if [`Self::check_endpoint`] does for one of several endpoints.
+    /// Fails, with its index, if [`Self::check_endpoint`] does for an endpoint. A single endpoint
+    /// is checked only if its writes are.
     pub async fn check_endpoints(&self) -> Result<(), (usize, Error)> {
         let check = async |index| self.check_endpoint(index).await.map_err(|it| (index, it));
-        if self.shared.endpoints.len() > 1 {
+        if self.count_endpoints() > 1 || self.must_check_writes() {
             try_join_all((0..self.shared.endpoints.len()).map(check)).await?;
         }
         Ok(())
@@ -84,7 +86,8 @@ impl Store {
         }
         match result {
             Err(Failure::NotFound) if has_record => Err(Failure::Transient(format!(
-                "the store's endpoint at index {index} has lost its data; start it on its own volume"
+                "the store's endpoint at index {index} has lost its data; start it on its own \
+                 volume, or restart this node if it was started without that volume"
             ))),
             Err(failure) if failure.is_transient() => Err(failure),
             _ => Ok(()),
@@ -92,16 +95,25 @@ impl Store {
     }
 
     /// Whether each write must be accompanied by [`Self::require_record`]. With one endpoint, the
-    /// head's condition fails together with the loss of the files that a commit refers to.
+    /// head's condition fails together with the loss of the files that a commit refers to, unless
+    /// the store applies that condition to a missing head.
     pub(crate) fn must_check_writes(&self) -> bool {
-        self.count_endpoints() > 1 && self.shared.has_endpoint_records.load(Ordering::Relaxed)
+        (self.count_endpoints() > 1 || self.updates_missing_keys())
+            && self.shared.has_endpoint_records.load(Ordering::Relaxed)
     }
 
+    /// A record of another write counts as missing: a node that starts on an empty store writes one.
     async fn request_record(&self, endpoint_index: usize) -> Result<Result<(), Failure>> {
         let path = get_record_path();
         let (location, options) = (self.locate_on(endpoint_index, &path)?, GetOptions::new());
         let response = self.download(&location, &options, SMALL_REQUEST_TIMEOUT, None);
-        Ok(response.await.map(drop))
+        Ok(response.await.and_then(|(_, body)| {
+            let expected = self.shared.record_write_ids[endpoint_index].get();
+            match (decode_write_id(&path, body.into_bytes()), expected) {
+                (Ok(write_id), Some(&expected)) if write_id != expected => Err(Failure::NotFound),
+                _ => Ok(()),
+            }
+        }))
     }
 
     /// Compares `urls` with the list on every endpoint, and records it on a new store.
@@ -150,9 +162,10 @@ impl Store {
     async fn check_membership(&self, expected: &Membership) -> Result<bool> {
         let path = get_record_path();
         let location = self.locate_on(expected.endpoint_index, &path)?;
-        let Some(record) = self.read_payload_at(&location).await? else {
+        let Some((record, write_id)) = self.read_payload_and_write_id(&location).await? else {
             return Ok(false);
         };
+        _ = self.shared.record_write_ids[expected.endpoint_index].set(write_id);
         let recorded = record.value.decode_versioned::<Membership, Membership>()?;
         if recorded.urls != expected.urls {
             return Err(Error::invalid_input(format!(

@@ -173,6 +173,11 @@ impl Record<Payload> {
     }
 }
 
+/// Verifies the stored bytes of the record at `path`, and returns the id of the write that stored them.
+pub(crate) fn decode_write_id(path: &str, object: Bytes) -> Result<u64> {
+    Ok(Envelope::decode(path, object)?.write_id)
+}
+
 /// Verifies and decodes the stored bytes of the record at `path`.
 pub fn decode_record<T: DeserializeOwned>(path: &str, object: &Bytes) -> Result<T> {
     let payload = Envelope::decode(path, object.clone())?.payload;
@@ -339,8 +344,19 @@ impl Store {
         &self,
         location: &Location<'_>,
     ) -> Result<Option<Record<Payload>>> {
+        let record = self.read_payload_and_write_id(location).await?;
+        Ok(record.map(|(record, _)| record))
+    }
+
+    pub(crate) async fn read_payload_and_write_id(
+        &self,
+        location: &Location<'_>,
+    ) -> Result<Option<(Record<Payload>, u64)>> {
         match self.read_envelope(location, None).await? {
-            RecordChange::Changed(record) => Ok(Some(record.into_payload())),
+            RecordChange::Changed(record) => {
+                let write_id = record.value.write_id;
+                Ok(Some((record.into_payload(), write_id)))
+            }
             RecordChange::Unchanged | RecordChange::Missing => Ok(None),
         }
     }

@@ -117,7 +117,7 @@ impl Store {
         Ok((metadata, body))
     }
 
-    /// Sends one PUT. It fails if the endpoint, one of several, has lost its data.
+    /// Sends one PUT. It fails if [`Self::must_check_writes`], and the endpoint has lost its data.
     pub(crate) async fn send_put(
         &self,
         location: &Location<'_>,
@@ -137,10 +137,14 @@ impl Store {
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
             let check = self.require_record(location.endpoint_index).boxed();
-            try_join(response, check)
-                .boxed()
-                .await
-                .map(|(result, ())| result)
+            // A refusal waits for the check too: its read-back could find an earlier attempt on the
+            // empty endpoint.
+            let response = response.map(|result| match result {
+                Err(failure) if failure.is_transient() => Err(failure),
+                result => Ok(result),
+            });
+            let results = try_join(response, check).boxed().await;
+            results.and_then(|(result, ())| result)
         } else {
             response.await
         };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Add;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub updates_missing_keys: AtomicBool,
     /// Whether this process has seen the record of each endpoint, whose absence then shows a loss.
     pub has_endpoint_records: AtomicBool,
+    /// The write id of each endpoint's record when this process first read it.
+    pub record_write_ids: Vec<OnceLock<u64>>,
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
@@ -124,6 +126,7 @@ impl Store {
         let shared = Shared {
             read_windows,
             cloud_provider,
+            record_write_ids: vec![OnceLock::new(); clients.endpoints.len()],
             endpoints: clients.endpoints,
             record_refusal: clients.record_refusal,
             is_access_confirmed: AtomicBool::new(false),

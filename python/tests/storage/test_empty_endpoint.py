@@ -1,5 +1,7 @@
 """A store's endpoint that restarts without its volume."""
 
+from urllib.parse import unquote
+
 import pytest
 from harness import TABLE, create_products, is_listening, wait_for
 
@@ -48,3 +50,33 @@ def test_no_table_is_created_on_an_only_endpoint_that_is_empty(testbed):
     node.create_table(name="other")
     restart_store(testbed.store, testbed.directory / "empty")
     assert node.send_post("/v1/tables", {"name": TABLE}, timeout=4).status != 201
+
+
+def apply_update_to_missing_key(testbed, request):
+    """Forward `request`, and apply it despite its `If-Match` if its key is missing."""
+    reply, key = request.forward(), unquote(request.path).removeprefix("/stagedex/")
+    is_refused = request.command == "PUT" and "If-Match" in request.headers and reply.status != 200
+    if is_refused and not testbed.open_bucket().get_file_info(key).is_file:
+        # The writer learns of its success by reading the record back.
+        testbed.write_object(key, request.body)
+    return reply
+
+
+@pytest.mark.parametrize("has_new_record", [False, True])
+def test_no_write_to_an_empty_store_that_updates_missing_keys_is_acknowledged(
+    testbed, has_new_record
+):
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.handle_http = lambda request: apply_update_to_missing_key(testbed, request)
+    node = testbed.start_coordinator("--lease-timeout=60s", store_proxy=proxy)
+    node.create_table(create_products(0, 1))
+    path = f"/v1/tables/{TABLE}/append"
+    # A refused append caches the latest manifest, which the empty store lacks.
+    assert node.send_post(path, [{"unknown": 1}]).status == 400
+    restart_store(testbed.store, testbed.directory / "empty")
+    if has_new_record:
+        testbed.start_query_node(must_be_ready=False)
+        wait_for("the record", lambda: "data/_store/endpoints" in testbed.list_objects("data"))
+    assert node.send_post(path, create_products(1, 1), timeout=4).status != 200
+    restart_store(testbed.store, testbed.directory / "store")
+    wait_for("a write", lambda: node.send_post(path, create_products(2, 1)).status == 200)
