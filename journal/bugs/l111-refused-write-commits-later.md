@@ -14,8 +14,10 @@ Found by an independent test by a model.
 
 **Fix.** If a write is refused after an attempt that was sent and got no definite answer, Python raises `UnavailableError`, with the refusal as its cause. The command line reports both. A refused connection and a 429 are definite.
 
-**Left.** Python resends at once if a pooled connection turns out to be closed, and does not count that attempt. A program that uses HTTP directly must apply the rule itself.
+**Pooled connections.** A second independent test by a model showed the bug on Python's usual path: the pool resent at once if an idle connection broke, and that attempt did not count. It now counts. So that a connection that was closed while idle does not hide a clear refusal, the pool first polls it, and discards it unused.
+
+**Left.** A program that uses HTTP directly must apply the rule itself.
 
 **Test.** `test_pending_attempts.py`.
 
-**Cost.** An invalid write that meets a failover gets `UnavailableError`. Its repeat gets `InvalidInputError`.
+**Cost.** An invalid write that meets a failover gets `UnavailableError`. Its repeat gets `InvalidInputError`. The same holds if an idle connection was dropped without a FIN or a reset. The poll takes up to three system calls for each request.

@@ -12,7 +12,7 @@ import ssl
 from collections.abc import Callable
 from typing import Any
 
-from ._runtime import Socket, T
+from ._runtime import Socket, T, poll_socket
 
 # The number of bytes after which a transfer lets other tasks run, even if the socket is ready.
 _CHUNK_BYTES = 256 << 10
@@ -90,6 +90,9 @@ class _TcpSocket:
         await self._count_bytes(byte_count)
         return byte_count
 
+    def is_readable(self) -> bool:
+        return poll_socket(self._connection)
+
     def close(self) -> None:
         self._connection.close()
 
@@ -125,6 +128,9 @@ class _TlsSocket:
             return 0
         buffer[: len(data)] = data
         return len(data)
+
+    def is_readable(self) -> bool:
+        return self._connection.is_readable()
 
     def close(self) -> None:
         self._connection.close()

@@ -38,6 +38,10 @@ class HttpConnection:
     def close(self) -> None:
         self._socket.close()
 
+    def is_stale(self) -> bool:
+        """Whether the peer has closed or written to this idle connection. If so, close it."""
+        return self._socket.is_readable()
+
     async def send_request(
         self, method: str, target: str, headers: Mapping[str, str], body: Body, timeout: float
     ) -> tuple[int, memoryview]:

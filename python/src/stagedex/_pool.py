@@ -1,10 +1,9 @@
 """Reusable HTTP connections to one URL."""
 
-import contextlib
 import os
 import re
 import ssl
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from urllib.parse import quote, urlsplit
 
 from ._http import Body, HttpConnection
@@ -48,9 +47,18 @@ class ConnectionPool:
             connection.close()
 
     async def send_request(
-        self, method: str, path: str, body: Body, headers: Mapping[str, str], timeout: float
+        self,
+        method: str,
+        path: str,
+        body: Body,
+        headers: Mapping[str, str],
+        timeout: float,
+        on_resend: Callable[[], None],
     ) -> tuple[int, memoryview]:
-        """Return the response's status and body. The request must be safe to send twice."""
+        """Return the response's status and body. The request must be safe to send twice.
+
+        `on_resend` is called if it was sent on an idle connection and got no response there.
+        """
 
         async def exchange_messages(connection: HttpConnection) -> tuple[int, memoryview]:
             try:
@@ -71,10 +79,14 @@ class ConnectionPool:
             # A forked process would otherwise read its parent's responses from shared sockets.
             self.close()
             self._process_id = os.getpid()
-        if connection := self._take_idle_connection():
-            # The node may have closed the connection while it was idle.
-            with contextlib.suppress(ConnectionError, ssl.SSLError):
+        while (connection := self._take_idle_connection()) and connection.is_stale():
+            connection.close()
+        if connection:
+            try:
                 return await exchange_messages(connection)
+            except (ConnectionError, ssl.SSLError):
+                # The peer may have closed the connection before or after it read the request.
+                on_resend()
         return await exchange_messages(await self._open_connection())
 
     def _take_idle_connection(self) -> HttpConnection | None:

@@ -32,6 +32,9 @@ class Socket(Protocol):
     async def receive_into(self, buffer: memoryview, timeout: float) -> int:
         """Return the number of received bytes, which is 0 at the end of the stream."""
 
+    def is_readable(self) -> bool:
+        """Return at once whether data, an error or the end has arrived. It may consume a byte."""
+
     def close(self) -> None: ...
 
 
@@ -87,6 +90,15 @@ def run_blocking(operation: Operation[T]) -> T:
     raise RuntimeError(f"{operation!r} suspended, but it has no event loop")
 
 
+def poll_socket(connection: socket.socket) -> bool:
+    """Implement `Socket.is_readable` for the non-blocking `connection`."""
+    try:
+        connection.recv(1)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError | ssl.SSLWantReadError)
+    return True
+
+
 class _BlockingSocket:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
@@ -98,6 +110,10 @@ class _BlockingSocket:
     async def receive_into(self, buffer: memoryview, timeout: float) -> int:
         self._set_timeout(timeout)
         return self._connection.recv_into(buffer)
+
+    def is_readable(self) -> bool:
+        self._set_timeout(0)
+        return poll_socket(self._connection)
 
     def close(self) -> None:
         self._connection.close()

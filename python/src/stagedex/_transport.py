@@ -196,11 +196,18 @@ class Transport:
         answered_attempt = -math.inf
         # Whether an attempt without a definite answer may still reach a node, or its commit.
         has_pending_attempt = False
+
+        def record_pending_attempt() -> None:
+            nonlocal has_pending_attempt
+            has_pending_attempt = True
+
         while True:
             pool, start_time, is_extended = self._pools[index], time.monotonic(), False
             timeout = min(timeout, max(end_time - start_time, _MIN_ATTEMPT_TIMEOUT))
             try:
-                status, content = await pool.send_request(method, path, body, headers, timeout)
+                status, content = await pool.send_request(
+                    method, path, body, headers, timeout, record_pending_attempt
+                )
             except OSError as cause:
                 error: errors.StagedexError = errors.UnavailableError(
                     f"the request to {pool.url} failed: {cause!r}"

@@ -1,11 +1,13 @@
 """A refusal that follows an attempt without an answer, which may still commit."""
 
+import socket
 import subprocess
 
 import pytest
 import stagedex
+import urllib3
 from harness import API_KEY, EXECUTABLE, find_free_port
-from harness.proxies import start_proxy
+from harness.proxies import HttpProxy, start_proxy
 
 pytestmark = pytest.mark.usefixtures("client_kind")
 
@@ -31,6 +33,35 @@ def test_refusal_after_an_unanswered_attempt_is_an_unknown_outcome(cluster, tabl
             proxied_table.upsert([{"id": 1, "brand": "x"}])
         with pytest.raises(stagedex.InvalidInputError):
             proxied_table.upsert([{"id": 1, "brand": "x"}])
+
+
+def test_refusal_after_an_unanswered_attempt_on_a_pooled_connection_is_unknown(cluster, table):
+    table.add([{"id": 1}])
+    with HttpProxy(urllib3.util.parse_url(cluster.list_urls()[0]).port) as proxy:
+        proxied_table = cluster.connect([proxy.url]).open_table(table.name)
+        # It returns None, which disconnects.
+        proxy.intercept_requests("POST", "/upsert", lambda request: proxy.clear_fault())
+        with pytest.raises(stagedex.UnavailableError, match=r"may still take effect.*brand"):
+            proxied_table.upsert([{"id": 1, "brand": "x"}])
+
+
+def test_refusal_after_the_close_of_an_idle_connection_is_definite(cluster, table):
+    table.add([{"id": 1}])
+    connections = []
+
+    def record_connection(request):
+        connections.append(request.connection)
+        return request.forward()
+
+    with HttpProxy(urllib3.util.parse_url(cluster.list_urls()[0]).port) as proxy:
+        proxy.handle_http = record_connection
+        proxied_table = cluster.connect([proxy.url]).open_table(table.name)
+        for _ in range(2):
+            with pytest.raises(stagedex.InvalidInputError, match="brand"):
+                proxied_table.upsert([{"id": 1, "brand": "x"}])
+            assert len(set(connections)) == 1
+            connections[0].shutdown(socket.SHUT_RDWR)
+            connections.clear()
 
 
 def test_refusal_after_a_refused_connection_is_definite(cluster, table):
