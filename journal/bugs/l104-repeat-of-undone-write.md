@@ -20,6 +20,6 @@ A repeat that opened its transaction before the first attempt committed still ge
 
 This also settles P43, whose repeat got 409 for another body after a restore had removed its column. That restore has undone the write, so 409 is now the right answer, and its message says so.
 
-**Tests.** table: `undone_writes.rs`; `test_undone_writes.py`. The history checker now requires the 409 exactly if the write is undone.
+**Tests.** table: `undone_writes.rs`; `test_undone_writes.py`. The history checker now requires the 409 exactly if the write, build or import is undone (`repeated_submission_must_be_refused_exactly_if_its_build_is_undone`).
 
 **Cost.** About 50 bytes of the head for each restore, before compression, until no earlier version is retained or has an outcome. A whole restore passes once over the leader's list of versions.

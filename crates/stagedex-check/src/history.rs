@@ -230,6 +230,18 @@ impl Query {
 }
 
 impl Request {
+    pub fn is_build_submission(&self) -> bool {
+        matches!(
+            self,
+            Self::StartBuild(_)
+                | Self::StartPurge
+                | Self::StageBuild
+                | Self::StartImport { .. }
+                | Self::StartReplacement { .. }
+                | Self::RetryBuild(_)
+        )
+    }
+
     /// Returns the one version that the request reads, and must therefore pin.
     pub(crate) fn get_exact_version(&self) -> Option<u64> {
         match *self {
@@ -303,6 +315,9 @@ pub struct Build {
     pub base_version: u64,
     pub committed_version: Option<u64>,
     pub error: Option<serde_json::Value>,
+    /// Set if the reply was a 409 that named this build, which the restore of that version has undone.
+    #[serde(default)]
+    pub undoing_version: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

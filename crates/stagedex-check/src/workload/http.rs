@@ -56,9 +56,17 @@ impl HttpClient {
         let Reply::Error { status: 409, error } = &reply else {
             return Ok(reply);
         };
-        if let Some(build_id) = find_word_after(&error.message, ", build_id ") {
+        if request.is_build_submission()
+            && let Some(build_id) = find_word_after(&error.message, ", build_id ")
+            && let Some(undoing_version) = find_undoing_version(&error.message)
+        {
             let request = Request::GetBuild(build_id.into());
-            return Box::pin(self.send_request(client, node, &request, None, timeout)).await;
+            let mut reply =
+                Box::pin(self.send_request(client, node, &request, None, timeout)).await?;
+            if let Reply::Build(build) = &mut reply {
+                build.undoing_version = Some(undoing_version);
+            }
+            return Ok(reply);
         }
         let written = match request {
             Request::Write(write) => decode_undone_write(write, &error.message),
@@ -260,6 +268,12 @@ fn find_word_after<'a>(message: &'a str, prefix: &str) -> Option<&'a str> {
     message.split_once(prefix)?.1.split([' ', ',', ')']).next()
 }
 
+fn find_undoing_version(message: &str) -> Option<u64> {
+    find_word_after(message, "a write that version ")?
+        .parse()
+        .ok()
+}
+
 fn decode_undone_write(write: &Write, message: &str) -> Option<Written> {
     let find_number = |prefix| find_word_after(message, prefix)?.parse::<u64>().ok();
     let has_row_count = write.can_share_version() || matches!(write, Write::Commit { .. });
@@ -267,7 +281,7 @@ fn decode_undone_write(write: &Write, message: &str) -> Option<Written> {
         version: find_number("first result: version ")?,
         row_count: Some(find_number("row_count ")? as usize).filter(|_| has_row_count),
         sequence: find_number("sequence ")? as usize,
-        undoing_version: Some(find_number("a write that version ")?),
+        undoing_version: Some(find_undoing_version(message)?),
     })
 }
 

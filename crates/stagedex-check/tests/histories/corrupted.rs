@@ -577,3 +577,31 @@ fn if_greater_skips_a_row_unless_it_exceeds_the_stored_one() {
         assert_eq!(fixture.list_violated_promises(), expected);
     }
 }
+
+#[test]
+fn repeated_submission_must_be_refused_exactly_if_its_build_is_undone() {
+    let violation = &[Promise::Idempotency][..];
+    for (restore, undoing_version, expected) in [
+        (Write::Restore(3), Some(6), &[][..]),
+        (Write::Restore(3), None, violation),
+        (Write::RestoreIndexes(3), Some(6), &[]),
+        (Write::RestoreIndexes(3), None, violation),
+        (Write::Restore(4), None, &[]),
+        (Write::Restore(4), Some(6), violation),
+    ] {
+        let (mut fixture, second) = (Fixture::new(), LIST_OBJECTS + 1);
+        fixture.add_keyed(
+            second,
+            second,
+            Request::Write(restore),
+            create_written(6, 0),
+        );
+        let mut reply = create_build("b", BuildState::Committed, Some(4));
+        if let Reply::Build(build) = &mut reply {
+            build.undoing_version = undoing_version;
+        }
+        let request = Request::StartBuild(vec![IndexName::Vector, IndexName::Text]);
+        fixture.add_keyed(second + 1, START_BUILD, request, reply);
+        assert_eq!(fixture.list_violated_promises(), expected);
+    }
+}

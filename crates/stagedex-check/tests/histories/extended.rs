@@ -41,6 +41,7 @@ fn check_result(query: Query, hits: &[Hit], edit: impl Fn(&mut QueryResult)) -> 
         base_version: 7,
         committed_version: Some(8),
         error: None,
+        undoing_version: None,
     });
     fixture.add_keyed(22, 22, Request::StartBuild(vec![IndexName::Text]), build);
     let query = Query {
@@ -230,6 +231,7 @@ fn a_purge_must_erase_the_rows_that_were_deleted_before_it() {
             base_version,
             committed_version: Some(6),
             error: None,
+            undoing_version: None,
         });
         fixture.add_keyed(1000, 1000, Request::StartPurge, build);
         let files = vec![File {

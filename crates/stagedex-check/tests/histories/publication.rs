@@ -22,6 +22,7 @@ fn create_replacement(state: BuildState, base_version: u64) -> Reply {
         base_version,
         committed_version: (state == BuildState::Committed).then_some(6),
         error: None,
+        undoing_version: None,
     })
 }
 
