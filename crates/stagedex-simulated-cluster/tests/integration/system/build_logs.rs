@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stagedex_build::{LogEntry, LogRecord, LoggedBuild, TaskId};
+use stagedex_build::{AttemptId, LogEntry, LogRecord, LoggedBuild, TaskId};
 use stagedex_simulated_cluster::StartedAttempt;
 use stagedex_simulation::SimulationHandle;
 use stagedex_table::TransactionId;
@@ -50,6 +50,18 @@ impl BuildLogs {
             let logged = LoggedBuild::from_entries(log.entries.iter().cloned());
             !logged.is_complete() && !logged.is_job_sealed(task.job)
         })
+    }
+
+    /// Whether a seal follows the acceptance of `attempt`, even if the build was unsealed since.
+    pub fn was_sealed(&self, build: TransactionId, attempt: &AttemptId) -> bool {
+        let entries = self
+            .logs
+            .get(&build)
+            .into_iter()
+            .flat_map(|log| &log.entries);
+        entries
+            .skip_while(|entry| !matches!(entry, LogEntry::Accept(it) if it.attempt == *attempt))
+            .any(|entry| *entry == LogEntry::Seal)
     }
 
     pub fn has_seal(&self, build: TransactionId) -> bool {

@@ -348,7 +348,12 @@ fn damage_table_object(world: &World, path: &str) {
     } else {
         simulation.object_store().corrupt_object(path)
     };
-    model.damaged_paths.insert(path.into());
+    if model.damaged_paths.insert(path.into())
+        && let Some(TableObject::File(id, name)) = TableLayout::new(TABLE).parse_path(path)
+        && AttemptId::parse_file_name(name).is_some_and(|it| model.logs.was_sealed(id, &it))
+    {
+        model.paths_damaged_after_seal.insert(path.into());
+    }
     let [lost, corrupted] = match TableLayout::new(TABLE).parse_path(path) {
         Some(TableObject::Log(id)) => {
             model.logs.record_damage(id);

@@ -65,6 +65,8 @@ pub struct Model {
     has_staged_build: bool,
     pub logs: BuildLogs,
     pub damaged_paths: BTreeSet<String>,
+    /// The `damaged_paths` that were intact when their build sealed them.
+    pub paths_damaged_after_seal: BTreeSet<String>,
 }
 
 impl Model {
@@ -85,6 +87,7 @@ impl Model {
             open_times: BTreeMap::new(),
             has_staged_build: false,
             damaged_paths: BTreeSet::new(),
+            paths_damaged_after_seal: BTreeSet::new(),
         }
     }
 

@@ -77,9 +77,14 @@ async fn query_staged_build(world: Arc<World>, id: TransactionId) {
         Ok(())
     };
     let result = lease.protect(query).await;
-    // The faults may damage a staged file while its build runs further tasks.
+    // While a staged build runs further tasks, the faults may damage a file that it has verified
+    // and sealed. Damage that precedes the file's seal must never reach a query.
     if let Err(ErrorKind::DamagedFile { path }) = result.as_ref().map_err(|error| &error.kind)
-        && world.model.lock().damaged_paths.contains(path.as_str())
+        && world
+            .model
+            .lock()
+            .paths_damaged_after_seal
+            .contains(path.as_str())
     {
         return;
     }
