@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::{ObjectInfo, Payload, Store};
 use stagedex_table::{Fingerprint, Rejection, TransactionClient, TransactionId, TransactionStatus};
 
@@ -21,6 +21,9 @@ struct Claim {
     table: String,
     /// Empty if an earlier release wrote the record. The key then stays bound.
     transactions: Vec<TransactionId>,
+    /// Unix time on the writer's clock, or zero if an earlier release wrote the record.
+    #[serde(default)]
+    timestamp_ms: u64,
 }
 
 impl Claim {
@@ -29,6 +32,7 @@ impl Claim {
             Ok(Self {
                 table: payload.decode_versioned::<String, String>()?,
                 transactions: Vec::new(),
+                timestamp_ms: 0,
             })
         })
     }
@@ -78,6 +82,7 @@ pub(super) async fn claim_key(
     let mut next = Claim {
         table: table.into(),
         transactions: vec![transaction],
+        timestamp_ms: store.environment().get_unix_time().as_millis() as u64,
     };
     // Whatever the outcome of a write, the record decides.
     let _ = store.create_record(&path, &next).await?;
@@ -112,15 +117,36 @@ fn spawn_expiry(store: Store, path: String, claim_time: Duration) {
 /// response confirms each.
 async fn run_expiry(store: &Store, path: &str, claim_time: Duration) -> Result<()> {
     match store.get_object_info(path).await? {
-        Some(claim) => delete_expired_keys(store, claim.modified_time.min(claim_time)).await,
+        Some(claim) => {
+            let node_time = store.environment().get_unix_time();
+            delete_expired_keys(store, claim.modified_time.min(claim_time), node_time).await
+        }
         None => Ok(()),
     }
 }
 
-/// `store_time` is a lower bound of the store's clock.
-async fn delete_expired_keys(store: &Store, store_time: Duration) -> Result<()> {
+/// Returns the `timestamp_ms` of the record at `path`, or zero if that is missing or damaged.
+async fn read_claim_time(store: &Store, path: &str) -> Result<Duration> {
+    let claim = match store.read_payload(path).await {
+        Ok(record) => record.and_then(|record| Claim::decode(&record.value).ok()),
+        Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => None,
+        Err(error) => return Err(error),
+    };
+    Ok(Duration::from_millis(claim.map_or(0, |it| it.timestamp_ms)))
+}
+
+/// `store_time` is a lower bound of the store's clock. Either clock may have stepped forward, so a
+/// key must be older than [`RETENTION`] at `node_time` too.
+async fn delete_expired_keys(
+    store: &Store,
+    store_time: Duration,
+    node_time: Duration,
+) -> Result<()> {
     let is_expired = |object: &ObjectInfo| object.modified_time + RETENTION < store_time;
     for object in store.list(DIRECTORY).await?.into_iter().filter(is_expired) {
+        if read_claim_time(store, &object.path).await? + RETENTION >= node_time {
+            continue;
+        }
         let current = store.get_object_info(&object.path).await?;
         if current.as_ref().is_some_and(is_expired) {
             store.delete(&[object.path]).await?;
@@ -133,7 +159,7 @@ async fn delete_expired_keys(store: &Store, store_time: Duration) -> Result<()> 
 mod tests {
     use std::sync::Arc;
 
-    use stagedex_core::{ErrorKind, Schema};
+    use stagedex_core::Schema;
     use stagedex_table::{Change, CommitRequest, Leader, OpenRequest, Operation, TransactionState};
 
     use super::*;
@@ -186,14 +212,19 @@ mod tests {
         fixture.open_and_claim("first").await.unwrap();
         fixture.commit_creation("first", id).await.unwrap();
         let claim_time = store.list(DIRECTORY).await.unwrap()[0].modified_time;
-        delete_expired_keys(store, claim_time + RETENTION)
-            .await
-            .unwrap();
-        fixture.expect_bound_key().await;
+        let late_time = claim_time + 2 * RETENTION;
+        for (store_time, node_time) in
+            [(claim_time + RETENTION, late_time), (late_time, claim_time)]
+        {
+            delete_expired_keys(store, store_time, node_time)
+                .await
+                .unwrap();
+            fixture.expect_bound_key().await;
+        }
         fixture.client.drop_table("first", None).await.unwrap();
         fixture.expect_bound_key().await;
 
-        delete_expired_keys(store, claim_time + 2 * RETENTION)
+        delete_expired_keys(store, late_time, late_time)
             .await
             .unwrap();
         fixture.open_and_claim("second").await.unwrap();
