@@ -12,10 +12,12 @@ Found by an independent test by a model.
 
 The repair also fenced forwarded writes before it raised the transaction counter. It now does so afterwards too; this came from a review, and has no test.
 
+Since a checkpoint now shows that a name was used, the manual's steps to discard a table also delete `checkpoints/TABLE/`. A second independent test by a model found that omission.
+
 **Rejected.** Asking for `--manifest` whenever such a transaction exists: any running write has that form, and the operator would have one candidate to choose from. Skipping a billion version numbers in every repair: the bound on column ids grows with that distance.
 
 **Left.** A commit after the last one with a file, which has no file itself and whose manifest is lost, leaves no evidence. Its number can be assigned again. Every repair of a lost head now states that such a commit would be lost. The files of a build or an import without a manifest are not kept.
 
-**Tests.** table: `repair_losses.rs`.
+**Tests.** table: `repair_losses.rs`. `test_repair_does_not_reuse_the_number_of_a_lost_commit_without_a_file` is expected to fail.
 
 **Cost.** A repair skips a version number for each write that was running, and keeps its files for `--version-retention`. Release 0.5.0 neither writes nor sweeps the table during that time.

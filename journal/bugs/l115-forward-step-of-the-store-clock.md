@@ -15,8 +15,10 @@ Found by an independent test by a model.
 
 **Fix.** An object is old if this process has seen it unchanged for that long, or if both the store's clock and the nodes' say so. Versions already had the leader's time; chunks of outcomes, keep-alives, drops and the records of query nodes now have one. A leader ignores forward steps of its own clock during its term, which covers a store on the same machine.
 
+A second independent test by a model found the keys of table creations missed: a step of 25 hours freed them. Their records now have the node's time too, which an expiry reads. Any node expires them by its own wall clock, so a step of that and the store's together still frees them, as it does the records of 0.5.0 after a step of the store's alone.
+
 **Left.** A step of the store's and the coordinators' clocks together, with a change of leader, looks exactly like downtime. A new leader still measures `staged_timeout_ms` on the store's clock alone; that aborts a build, and deletes no confirmed data. So does a node for an unreadable record of another.
 
-**Tests.** table: `clock_steps.rs`; tier: `record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps`.
+**Tests.** table: `clock_steps.rs`; tier: `record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps`; stagedex: `key_is_bound_until_it_expires`. `test_staged_build_survives_a_forward_step_of_the_store_clock` is expected to fail.
 
 **Cost.** If a leader's clock is behind its predecessor's, an expiry is late by that difference, and at most until it has watched the whole age itself. The archive record has one more entry for each chunk of outcomes.
