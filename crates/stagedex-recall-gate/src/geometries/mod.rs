@@ -5,6 +5,7 @@ mod distributions;
 mod duplicates;
 mod features;
 mod minorities;
+mod mixed_sources;
 mod model_outputs;
 mod norms;
 mod ordinary;
@@ -24,6 +25,7 @@ pub fn list_generated_cases() -> Vec<Case> {
         model_outputs::list_cases(),
         features::list_cases(),
         uneven_rounds::list_cases(),
+        mixed_sources::list_cases(),
     ];
     groups.concat()
 }

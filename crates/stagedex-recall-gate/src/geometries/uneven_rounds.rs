@@ -14,6 +14,7 @@ pub fn list_cases() -> Vec<Case> {
         Case::new("tenants_with_long_documents", generate_tenants),
         Case::new("filtered_near_duplicate_groups", generate_duplicate_groups),
         Case::new("unseen_long_documents", generate_long_documents),
+        Case::new("small_appends_of_one_source", generate_small_appends),
     ];
     cases
         .map(|case| case.expand_metrics(&[Metric::Cosine]))
@@ -21,7 +22,7 @@ pub fn list_cases() -> Vec<Case> {
 }
 
 /// Returns vectors of about length 1, whose deviation falls with the power `decay` of the axis.
-fn draw_offsets(sampler: &Sampler, count: usize, dimension: usize, decay: f32) -> Matrix {
+pub fn draw_offsets(sampler: &Sampler, count: usize, dimension: usize, decay: f32) -> Matrix {
     let scales = Matrix::from_shape_fn((1, dimension), |(_, axis)| {
         (axis as f32 + 10.0).powf(-decay)
     });
@@ -29,7 +30,7 @@ fn draw_offsets(sampler: &Sampler, count: usize, dimension: usize, decay: f32) -
 }
 
 /// Returns the ascending document number of each of `row_count` chunks.
-fn draw_documents(sampler: &Sampler, row_count: usize, median_length: f32) -> Vec<usize> {
+pub fn draw_documents(sampler: &Sampler, row_count: usize, median_length: f32) -> Vec<usize> {
     let draw_length = || 1 + (median_length * sampler.draw_log_normal(0.6)) as usize;
     let chunks = (0..).flat_map(|document| std::iter::repeat_n(document, draw_length()));
     chunks.take(row_count).collect()
@@ -106,4 +107,16 @@ fn generate_long_documents(sampler: &Sampler) -> Dataset {
     let centers = draw(documents[documents.len() - 1] + 1);
     Dataset::new(select_rows(&centers, documents.iter().copied()) + draw(documents.len()) * 0.2)
         .with_affected_queries(draw(2 * sampler.query_count))
+}
+
+/// The source of [`generate_appended_source`] is in 30 segments, whose leaves mix its clusters.
+fn generate_small_appends(sampler: &Sampler) -> Dataset {
+    let draw = |count| draw_offsets(sampler, count, 64, 0.5);
+    let (centers, offset) = (draw(300), normalize_rows(draw(1)) * 1.5);
+    let draw_rows = |count| sampler.choose_rows(&centers, count) + draw(count);
+    let dataset = Dataset::new(draw_rows(sampler.scale_count(600_000)))
+        .with_affected_queries(draw_rows(sampler.query_count) + &offset);
+    (0..30).fold(dataset, |dataset, _| {
+        dataset.with_append(&(draw_rows(sampler.scale_count(5000)) + &offset))
+    })
 }

@@ -1,19 +1,43 @@
-//! Searches on among the appended rows, if they are a small minority that has many of the nearest rows.
+//! Searches on among the appended rows, where the order of the search says little about them.
 //!
-//! Such rows are unlike the model, so the order of the partitions says little about them. The stopping rule
-//! misses that, because the other rows supply most of its evidence.
+//! A small minority that has many of the nearest rows is unlike the model. The stopping rule misses that,
+//! because the other rows supply most of its evidence. The leaves of many small segments mix clusters.
 
 use stagedex_core::Result;
 
+use super::leaf_queue::LeafQueue;
 use super::partition_order::PartitionOrder;
 use super::rescore::Rescorer;
-use super::scan::scan_lists;
+use super::scan::{scan_leaves, scan_lists};
 use super::selected_count::SelectedCount;
 
 /// The appended rows' share of the nearest rows must be this many times their share of the scanned rows.
 const MIN_EXCESS: f32 = 10.0;
 /// Each step multiplies the probed partitions by this.
 const STEP_GROWTH: usize = 4;
+/// A segment is small if the appended rows would fill more than this many of its size.
+const SMALL_SEGMENT_RATIO: u64 = 4;
+
+/// Scans the remaining leaves of small segments in `queue`, if those segments have most of the nearest rows.
+/// A cluster that is divided among them fills no leaf, so the scores of the leaves hide its rows.
+pub fn scan_small_segments<'a>(
+    queue: &mut LeafQueue<'a>,
+    rescorer: &mut Rescorer<'a, '_, '_>,
+) -> Result<()> {
+    let segments = rescorer.segments;
+    let appended = segments.iter().filter(|it| it.is_appended());
+    let appended_count: u64 = appended.map(|it| it.metadata.copy_count).sum();
+    let is_small = |index: u32| {
+        let segment = &segments[index as usize];
+        segment.is_appended() && segment.metadata.copy_count < appended_count / SMALL_SEGMENT_RATIO
+    };
+    let list_near_rows = || rescorer.pool.iterate_near_rows();
+    if 2 * list_near_rows().filter(|it| is_small(it.0)).count() <= list_near_rows().count() {
+        return Ok(());
+    }
+    let (scanned_count, leaves) = (queue.taken_count, queue.take_segment_leaves(is_small));
+    scan_leaves(queue, &leaves, scanned_count, rescorer)
+}
 
 /// Returns whether the appended rows, which are `scanned_share` of the selected rows that were scanned, need
 /// a wider search than the others.

@@ -53,6 +53,8 @@ pub struct LeafQueue<'a> {
     first_leaves: Vec<(u32, u32)>,
     pub leaf_count: usize,
     pub taken_count: usize,
+    /// Those of the taken leaves that [`Self::take_near_leaves`] returned.
+    pub near_count: usize,
     /// The squared norm of the query's shortest residual, and the centroid that gives it.
     pub nearest_centroid: Option<Item>,
     pub opened_rows: SelectedCount,
@@ -191,6 +193,26 @@ impl<'a> LeafQueue<'a> {
             let score = std::mem::replace(&mut self.scores[0][position as usize], f32::INFINITY);
             if score < f32::INFINITY {
                 leaves.push(self.create_leaf(position, [score, near_score]));
+            }
+        }
+        self.taken_count += leaves.len();
+        self.near_count += leaves.len();
+        leaves
+    }
+
+    /// Removes and returns the remaining leaves of the segments whose index passes `is_taken`.
+    pub fn take_segment_leaves(&mut self, is_taken: impl Fn(u32) -> bool) -> Vec<Leaf> {
+        let mut leaves = Vec::new();
+        for tile in 0..self.first_leaves.len() {
+            if !is_taken(self.lists[self.first_leaves[tile].0 as usize].segment) {
+                continue;
+            }
+            for position in tile * LANE_COUNT..(tile + 1) * LANE_COUNT {
+                let score = std::mem::replace(&mut self.scores[0][position], f32::INFINITY);
+                if score < f32::INFINITY {
+                    let scores = [score, self.scores[1][position]];
+                    leaves.push(self.create_leaf(position as u32, scores));
+                }
             }
         }
         self.taken_count += leaves.len();

@@ -33,6 +33,7 @@ mod selected_rows;
 mod smallest_values;
 mod stopping_rule;
 pub mod uncertainty;
+mod wide_lists;
 
 use std::cmp::Reverse;
 

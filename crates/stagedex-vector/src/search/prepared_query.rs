@@ -8,7 +8,7 @@ use crate::model::VectorModel;
 /// The second score of a partition is the distance of a row whose residual has this cosine with the query's.
 const ROW_COSINE: f32 = 0.2;
 /// Under dot, both scores are the products of rows whose residuals have these cosines with the query.
-const DOT_COSINES: [f32; 2] = [0.3, 0.1];
+pub const DOT_COSINES: [f32; 2] = [0.3, 0.1];
 
 /// The values by which partitions are ordered. The first suits hits that are much nearer to the query than
 /// the other rows of their partitions. The second suits the other hits: the centroid of a wide partition is

@@ -9,7 +9,7 @@ use stagedex_core::Result;
 use stagedex_index::get_file_key;
 
 use super::anchors::Anchors;
-use super::appended_rows::{needs_wider_search, probe_appended_rows};
+use super::appended_rows::{needs_wider_search, probe_appended_rows, scan_small_segments};
 use super::leaf_queue::LeafQueue;
 use super::near_partitions::NearPartitions;
 use super::open_segment::OpenSegment;
@@ -28,6 +28,7 @@ use super::search_width::{
 use super::selected_rows::{SelectedRows, rank_all_rows, rank_unencoded_rows};
 use super::stopping_rule::{StoppingRule, count_near_rows};
 use super::uncertainty::{CROWDING_DEVIATION_COUNT, count_shard_hits};
+use super::wide_lists::probe_wide_lists;
 use crate::item::Item;
 use crate::list::List;
 use crate::segment_files::MODEL_FILE_INDEX;
@@ -263,13 +264,29 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 && self.finish_round(0, fraction / usual_fraction)
                 && 1.01 * fraction >= widening * min_fraction
             {
-                if needs_wider_search(self.queue.scanned_rows.get_appended_share(), &self.rescorer)
-                {
-                    probe_appended_rows(&mut self.order, self.probe_count, &mut self.rescorer)?;
-                }
+                self.scan_misranked_rows(leaf_share)?;
                 return self.probe_outliers(fraction * leaf_count);
             }
             fraction *= SQRT_2;
+        }
+        Ok(())
+    }
+
+    /// Scans the rows about which the rounds are no evidence, after the stopping rule holds.
+    fn scan_misranked_rows(&mut self, leaf_share: f32) -> Result<()> {
+        let rescorer = &mut self.rescorer;
+        let is_minority =
+            needs_wider_search(self.queue.scanned_rows.get_appended_share(), rescorer);
+        scan_small_segments(&mut self.queue, rescorer)?;
+        if is_minority {
+            probe_appended_rows(&mut self.order, self.probe_count, rescorer)?;
+        }
+        if rescorer.query.is_dot {
+            probe_wide_lists(
+                self.order.get_nearest(self.probe_count),
+                leaf_share,
+                rescorer,
+            )?;
         }
         Ok(())
     }

@@ -13,8 +13,8 @@ use crate::list::List;
 /// The first extension of a round has this share of the leaves that were planned.
 const FIRST_EXTENSION_SHARE: f32 = 0.125;
 
-/// Opens `lists`, and scans until `leaf_count` leaves of `queue` are taken. Returns whether that completes
-/// a round, or needs more lists. Each list follows the index of its segment.
+/// Opens `lists`, and scans until the best `leaf_count` leaves of `queue` are taken. Returns whether that
+/// completes a round, or needs more lists. Each list follows the index of its segment.
 pub fn scan_leaf_round<'a>(
     queue: &mut LeafQueue<'a>,
     lists: &[(u32, &'a List)],
@@ -23,7 +23,8 @@ pub fn scan_leaf_round<'a>(
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<bool> {
     queue.open_lists(lists, rescorer)?;
-    scan_best_leaves(queue, leaf_count, rescorer)?;
+    // Near leaves are outside the order, so they must not replace the leaves that it has next.
+    scan_best_leaves(queue, leaf_count.saturating_add(queue.near_count), rescorer)?;
     let limit = rescorer.pool.get_scan_bound();
     if limit.is_finite() {
         let (scanned_count, leaves) = (queue.taken_count, queue.take_near_leaves(limit));
