@@ -56,6 +56,31 @@ Seeds 1 to 80 chose the constants. 136 seeds from 1001 then had no measurement u
 
 The bytes stay, but the aim of 10% more time is missed: 16% without a filter, and up to a third with one. No function has most of it. The largest parts are the work for each leaf in `scan_ranges`, the prefilter's tests of the sample, the candidates beyond the bound, and the second order of the partitions. This is the index's own time; a whole job was not measured.
 
+The sample also raises the tested rows of the [count gate](count-gate.md) wherever a filter or a deletion applies. These ten limits were regenerated; every other count stayed within its limit, which was kept.
+
+| Tested rows | 64 dimensions, before | Now | 768 dimensions, before | Now |
+| --- | --: | --: | --: | --: |
+| `fresh/vector_filter_30%` | 384 | 1,267 | 393 | 933 |
+| `changed/vector` | 422 | 1,246 | 421 | 978 |
+| `changed/vector_100_titles` | 1,268 | 2,234 | 1,295 | 1,850 |
+| `changed/vector_filter_30%` | 380 | 1,267 | 394 | 944 |
+| `changed/hybrid` | 1,462 | 2,427 | 1,366 | 1,919 |
+
+## Rows that the rounds rank too late
+
+An independent test by a model then found four tables below the target. A trace that scanned on after the stopping rule showed where each missed hit was.
+
+| Table | Where the hits were | Rule | 0.5.0 | Before | After |
+| --- | --- | --- | --: | --: | --: |
+| `dot`, two appends of a dense source | In opened leaves. About 1,200 near leaves had used up a plan of 822. | Near leaves do not count towards the plan (`rounds.rs`). | 0.987 | 0.915 | 0.990 |
+| 30 small appends of one source (the gate's case) | In opened leaves of the small segments, which mix clusters. | If small segments have most of the near rows, all their opened leaves are scanned (`appended_rows.rs`). | | 0.913 | 0.984 |
+| `dot`, appended documents with an offset | In unopened lists that are far wider than their partitions. | The wide lists whose rows need a smaller cosine than those of the median probed partition are opened (`wide_lists.rs`). | 0.969 | 0.977; 5 of 400 without a hit | 0.994; 0 |
+| `dot`, dense topics among long rows, a 10% filter | In unopened wide partitions. The order assumes a cosine of 0.3, and a hit needs more. | The same. | 0.921 | 0.930 | 0.988 |
+
+Rejected: the rule for wide lists alone gives the first table 0.942. For the tester's small appends (0.933 in the gate), scanning only the partitions that have near rows gives 0.957, and only the lists of up to four leaves 0.974, instead of 0.983.
+
+On 53 measurements of ordinary `dot` cases of the gate, the bytes rose by at most 1.2%. The four tables read 1.5, 1.3, 1.8 and 1.2 times as much. Under `dot`, each search also passes over the directories of its segments, and compares the query with each wide centroid; that was not measured on millions of rows.
+
 ## Remaining
 
 - 15 rows of another source among 600,000 **built** rows have 0.87 for queries of that source, as in 0.5.0 (0.87) and 0.4.0 (0.85); 60 such rows have 0.96. Appended, they have 0.99, so a rebuild lowers their recall. The rule for appended rows would need another way to recognize them, such as the length of their residuals. `test_queries_find_the_few_built_rows_of_their_source` is expected to fail.

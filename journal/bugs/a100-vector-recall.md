@@ -20,6 +20,8 @@ Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the s
 
 **Test.** The gate's cases in `geometries/uneven_rounds.rs`, of which 0.5.0 fails all but `selected_appended_topics`, and the generator's seed 17. The gate now judges each filter by itself (N3), and fails a case in which 1% of the queries have no true hit.
 
+**Second test.** An independent test by a model found a regression of this fix (0.915 instead of 0.987, under `dot` after two appends) and three older gaps. [Their causes and rules](../vector-fair-rounds.md#rows-that-the-rounds-rank-too-late) have the cases of `geometries/mixed_sources.rs` and `small_appends_of_one_source`, which all fail without them.
+
 **Cost.** Ordinary data reads as many bytes as before, in [16% more time, or up to a third more under a filter](../vector-fair-rounds.md#cost). The 2 million chunks read 30 MB a query instead of 7.8, and 42 in 0.4.0.
 
 **Still open.** [A few built rows of another source, and N3](../vector-fair-rounds.md#remaining).
