@@ -20,8 +20,10 @@ Found by an independent test by a model.
 - A node that starts on the empty store writes a new record, so the check compares the record's write id. Unlike the ETag, that survives a copy.
 - A repeated PUT was refused before the check had failed, and its read-back found the first attempt on the empty store. A refusal now waits for the check.
 
+**A file in flight.** A review of that fix found that the head's condition does not protect any single endpoint either. A query node's upload was retried on the empty store, its commit was retried until the volume was back, and the append got 200 with a missing file. On a custom endpoint, the read-back of each upload now reads the record too. The outputs of workers have no such check; the leader verifies them.
+
 **Left.** A coordinator that starts on a single empty store cannot tell it from a new one. Restart it once the volume is back. Reads of such an endpoint still report `damaged_file`, or a missing table, until its volume is back.
 
 **Test.** `test_empty_endpoint.py`.
 
-**Cost.** With `--store-endpoints`, and for a coordinator on MinIO, one small GET for each PUT, in parallel, and so up to twice the connections while writing. It was not measured on a fleet.
+**Cost.** With `--store-endpoints`, and for a coordinator on MinIO, one small GET for each PUT, in parallel, and so up to twice the connections while writing. With another single custom endpoint, one for each upload that is read back. It was not measured on a fleet.

@@ -10,7 +10,7 @@ use stagedex_core::{Error, Result};
 
 use crate::record::decode_write_id;
 use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
-use crate::store::RESERVED_DIRECTORY;
+use crate::store::{Location, RESERVED_DIRECTORY};
 use crate::{Payload, Store};
 
 /// A new process has no expired token, so a 401 that lasts this long means a wrong key.
@@ -94,12 +94,22 @@ impl Store {
         }
     }
 
-    /// Whether each write must be accompanied by [`Self::require_record`]. With one endpoint, the
-    /// head's condition fails together with the loss of the files that a commit refers to, unless
-    /// the store applies that condition to a missing head.
+    /// Whether each write must be accompanied by [`Self::require_record`]. On one endpoint that is
+    /// empty, a commit fails by itself, unless the store applies its condition to a missing head.
     pub(crate) fn must_check_writes(&self) -> bool {
         (self.count_endpoints() > 1 || self.updates_missing_keys())
             && self.shared.has_endpoint_records.load(Ordering::Relaxed)
+    }
+
+    /// Runs [`Self::require_record`] for an upload whose PUT was not checked. Otherwise a file could
+    /// reach an only endpoint while it is empty, and its commit the same endpoint with its volume.
+    /// A cloud service has no volume to lose.
+    pub(crate) async fn check_upload(&self, location: &Location<'_>) -> Result<(), Failure> {
+        let has_record = self.shared.has_endpoint_records.load(Ordering::Relaxed);
+        if !has_record || self.must_check_writes() || self.get_cloud_provider().is_some() {
+            return Ok(());
+        }
+        self.require_record(location.endpoint_index).await
     }
 
     /// A record of another write counts as missing: a node that starts on an empty store writes one.

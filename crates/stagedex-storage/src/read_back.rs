@@ -2,6 +2,7 @@
 
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
+use futures::future::join;
 use object_store::{GetOptions, PutMode, PutPayload};
 use stagedex_core::{FileRef, Result};
 
@@ -48,7 +49,13 @@ impl Store {
         let attempt = |timeout| async move {
             self.send_put(location, payload.clone(), PutMode::Overwrite, timeout)
                 .await?;
-            match reader.is_stored(location, payload).await {
+            let results = join(
+                reader.is_stored(location, payload),
+                reader.check_upload(location),
+            );
+            let (is_stored, check) = Box::pin(results).await;
+            check?;
+            match is_stored {
                 Ok(true) => Ok(()),
                 Ok(false) | Err(Failure::NotFound | Failure::RangeNotSatisfiable) => {
                     tracing::warn!(path = location.path, "uploading a damaged object again");

@@ -1,5 +1,7 @@
 """A store's endpoint that restarts without its volume."""
 
+import threading
+import time
 from urllib.parse import unquote
 
 import pytest
@@ -80,3 +82,29 @@ def test_no_write_to_an_empty_store_that_updates_missing_keys_is_acknowledged(
     assert node.send_post(path, create_products(1, 1), timeout=4).status != 200
     restart_store(testbed.store, testbed.directory / "store")
     wait_for("a write", lambda: node.send_post(path, create_products(2, 1)).status == 200)
+
+
+def test_file_that_reaches_an_only_endpoint_while_it_is_empty_is_uploaded_again(testbed):
+    testbed.start_coordinator().create_table(create_products(0, 1))
+    node = testbed.start_query_node(store_proxy=True)
+    proxy, is_uploaded = node.store_proxy, threading.Event()
+
+    def forward_upload(request):
+        reply = request.forward()
+        if reply.status == 200:
+            is_uploaded.set()
+        return reply
+
+    def restart_empty(request):
+        proxy.intercept_requests("PUT", "/files/", forward_upload)
+        restart_store(testbed.store, testbed.directory / "empty")
+
+    proxy.intercept_requests("PUT", "/files/", restart_empty)
+    append = testbed.start_thread(node.send_post, "append", create_products(1, 1))
+    wait_for("the upload", is_uploaded.is_set)
+    # Without the check, the node reads the file back and requests its commit during this time.
+    time.sleep(1)
+    restart_store(testbed.store, testbed.directory / "store")
+    status = append.result().status
+    rows = node.send_query(consistency="strong").require_success()["rows"]
+    assert len(rows) == 2 or status != 200
