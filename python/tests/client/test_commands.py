@@ -152,6 +152,22 @@ def write_revisions(directory, names):
     return paths
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["20270109", "202701091530", "20270110"],
+        ["00", "0000000100000019", "000000010000001A"],
+        ["0_initial", "01HZ12AB", "01HZ1CCC", "01HZ9AAA"],
+        ["999999999", "1000000000"],
+    ],
+    ids=str,
+)
+def test_upsert_refuses_a_directory_whose_order_is_ambiguous(table, tmp_path, run_command, names):
+    write_revisions(tmp_path / "changes", names)
+    assert "is ambiguous" in run_command("upsert", table.name, "changes").stderr
+    assert table.describe()["row_count"] == 0
+
+
 @pytest.mark.parametrize("names", [*ORDERED_NAMES, ["apple", "Banana"]], ids=str)
 def test_upsert_takes_arguments_in_the_order_of_numbers_or_of_a_locale(
     table, tmp_path, run_command, names

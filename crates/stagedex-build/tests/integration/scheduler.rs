@@ -624,6 +624,35 @@ fn task_fails_its_build_after_six_workers_only_if_their_last_report_is_a_crash()
 }
 
 #[test]
+fn isolated_task_of_auto_index_does_not_run_in_the_leader() {
+    let mut harness = Harness::new(&[1; 4], Vec::new());
+    let build = NewBuild {
+        is_auto_index: true,
+        ..create_build("1-2", "other")
+    };
+    harness.key = harness.scheduler.add_build(harness.now, build);
+    let plan = create_plan(vec![create_task(0, 0..0, 1)]);
+    harness.scheduler.propose_entry(harness.key, plan);
+    harness.flush_log();
+    let fallback = WorkerDescription {
+        is_fallback: true,
+        ..describe_worker("leader".into(), 1)
+    };
+    let fallback_id = harness.scheduler.connect_worker(harness.now, fallback);
+    for _ in 0..40 {
+        for (worker, _) in &harness.leases {
+            assert_ne!(*worker, fallback_id);
+            let message = WorkerMessage::Health(stagedex_build::ProcessHealth::Aborting);
+            (harness.scheduler).handle_message(harness.now, *worker, message);
+        }
+        disconnect_busy_workers(&mut harness);
+        harness.advance_time(1);
+    }
+    harness.connect_worker(1);
+    assert_eq!(harness.list_placements(), [(fallback_id + 1, 0)]);
+}
+
+#[test]
 fn worker_that_only_reconnects_fails_a_build_after_32_lost_leases() {
     let mut harness = Harness::new(&[], vec![create_task(0, 0..0, 1)]);
     let mut disconnect_count = 0;

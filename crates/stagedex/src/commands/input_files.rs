@@ -10,7 +10,7 @@ use stagedex_rows::{
 };
 use walkdir::{DirEntry, WalkDir};
 
-use super::name_order::create_sort_keys;
+use super::name_order::{create_sort_keys, is_order_unambiguous};
 use crate::api::RowFormat;
 use crate::client::{FilePart, Rows};
 
@@ -61,6 +61,17 @@ pub(super) fn find_ordered_files(
         let keys = create_sort_keys(entries.iter().map(DirEntry::path));
         let mut entries = Vec::from_iter(keys.into_iter().zip(entries));
         entries.sort_by(|(left, _), (right, _)| left.cmp(right));
+        for pair in entries.windows(2) {
+            let (earlier, later) = (pair[0].1.path(), pair[1].1.path());
+            ensure!(
+                is_order_unambiguous(earlier, later),
+                "the order of {} and {} is ambiguous: the former is first by the value of its \
+                 numbers, and the latter by its characters; give all names the same length, or run \
+                 one command for each file, oldest first",
+                earlier.display(),
+                later.display()
+            );
+        }
         for (_, entry) in entries {
             files.push(describe_file(
                 &mark_root(entry.path(), entry.depth(), paths),

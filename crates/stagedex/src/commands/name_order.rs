@@ -3,6 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+/// A number with more digits may be a timestamp, whose precision can differ between names.
+const MAX_COUNTER_DIGIT_COUNT: usize = 7;
+
 /// Returns a key for each of `paths`, by which numbers sort by value. A word that has the same length
 /// in all paths sorts by bytes, since it may be hexadecimal or a ULID.
 pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
@@ -19,6 +22,28 @@ pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec
     };
     let create_key = |name: &str| String::from_iter(split_words(name).enumerate().map(encode_word));
     names.iter().map(|name| create_key(name).into()).collect()
+}
+
+/// Whether `earlier`, whose key precedes that of `later`, is the older name under every reading: its
+/// bytes precede too, or the first words that differ are counters of different lengths.
+pub(super) fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
+    let names = [earlier, later].map(Path::to_string_lossy);
+    let [left_words, right_words] = names.each_ref().map(|name| {
+        split_words(name).map(|word| word.trim_end_matches(|it: char| !it.is_alphanumeric()))
+    });
+    let get_letters = |word: &str| word.replace(|it: char| it.is_ascii_digit(), "");
+    let is_counter = |word: &str| {
+        let mut numbers = word.split(|it: char| !it.is_ascii_digit());
+        numbers.all(|number| number.len() <= MAX_COUNTER_DIGIT_COUNT)
+    };
+    let mut differences = (left_words.zip(right_words)).filter(|(left, right)| left != right);
+    earlier <= later
+        || differences.next().is_some_and(|(left, right)| {
+            left.len() != right.len()
+                && get_letters(left) == get_letters(right)
+                && is_counter(left)
+                && is_counter(right)
+        })
 }
 
 /// Splits `name` after each character that is no letter or digit.
