@@ -102,7 +102,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L113 | A repair drops commits silently | Partly fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
 | L115 | A forward step of the store's clock frees keys and versions | Partly fixed | [1](l115-forward-step-of-the-store-clock.md) |
-| L116 | A store that restarted empty accepts writes | Fixed | [1](l116-endpoint-restarted-empty.md) |
+| L116 | A store that restarted empty accepts writes | Partly fixed | [1](l116-endpoint-restarted-empty.md) |
 | L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
 | L118 | A skipped row widens its columns | Open | [1](l118-skipped-row-widens-columns.md) |
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
@@ -284,6 +284,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H122 | The file store refuses writes after one I/O error | Open | [1](h122-file-store-after-an-io-error.md) |
 | H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
 | H124 | The head grows while an append is staged | Open | [1](h124-head-grows-while-staged.md) |
+| H125 | A rolling restart of many workers fails a build | Open | [1](h125-rolling-restart-fails-a-build.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

@@ -1,4 +1,19 @@
-# What the fixes of 0.4.0 cost
+# What the fixes cost
+
+## 0.6.0
+
+Release 0.5.0 (76a6d2c7) and 2aff3351 ran job-768 at 5,000 queries a second alternately, on a virtual machine with 32 cores of AMD EPYC without AVX-512. The table has every run, in order. The host was contended in the first pair, whose processes waited 100 s and 86 s for a core.
+
+| Figure | 0.5.0 | 2aff3351 |
+| --- | --- | --- |
+| Commit, s | 55.1, 35.3, 25.0 | 43.5, 33.1, 31.4 |
+| p99, ms | 612, 109, 31 | 348, 51, 46 |
+| Queries refused with 429 | 0, 0, 0 | **4,637**, 0, 0 |
+| CPU a query on the query nodes, ms | 4.39, 4.08, 3.50 | 4.35, 4.05, 4.02 |
+
+Recall was 0.976 to 0.977 in all. Measured alone on a busy machine, the index search takes 16% more CPU time after the fix of A100, and up to 33% more under a filter. Each bug's file has its other costs.
+
+## 0.4.0
 
 Release 0.3.0 (1f884f6) and 8d0a136 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.
 

@@ -16,4 +16,4 @@ Reading each file right after its upload would cost the same bytes and no time a
 
 Index files have since been [checked while the build runs](../shuffle-speed.md#after-the-last-task).
 
-**Cost.** One more read of everything that a build publishes, by the workers, after the last task ([figures](costs.md)). A build of over 32 MiB needs a worker until then.
+**Cost.** One more read of everything that a build publishes, by the workers, after the last task ([figures](costs.md#040)). A build of over 32 MiB needs a worker until then.

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Test.** `write_uploads_an_object_again_that_the_store_damaged` (faults). `one_random_key_takes_few_reads_after_many_upserts` keeps its limit of 20 reads for finding a key, and now also limits the read-backs to the uploads.
 
-**Cost.** One GET for each uploaded object. A small write has two more round trips to the store in sequence, one for its files and one for its manifest, and three if it also writes a deletion file ([figures](costs.md)). The write of one key in that test may take 21 reads in all, where 20 were the limit.
+**Cost.** One GET for each uploaded object. A small write has two more round trips to the store in sequence, one for its files and one for its manifest, and three if it also writes a deletion file ([figures](costs.md#040)). The write of one key in that test may take 21 reads in all, where 20 were the limit.
