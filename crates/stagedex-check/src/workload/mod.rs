@@ -320,7 +320,11 @@ impl Workload {
 
     /// Repeats `request` on random nodes until its outcome is known or the deadline has passed.
     async fn send_until_definite(&self, request: &Request, key: Option<&str>) -> Reply {
-        let mut timeout = FIRST_ATTEMPT_TIMEOUT;
+        // An abandoned query would count as a failure of its node.
+        let mut timeout = match request {
+            Request::Query(_) => self.options.query_timeout + queries::REPLY_MARGIN,
+            _ => FIRST_ATTEMPT_TIMEOUT,
+        };
         loop {
             let node = self.choose_node();
             let start = tokio::time::Instant::now();
@@ -328,7 +332,7 @@ impl Workload {
             if !reply.is_indefinite() || self.is_past_deadline() {
                 return reply;
             }
-            if start.elapsed() >= timeout {
+            if start.elapsed() >= timeout && timeout < MAX_ATTEMPT_TIMEOUT {
                 timeout = (timeout * 2).min(MAX_ATTEMPT_TIMEOUT);
             }
             sleep(RETRY_DELAY).await;

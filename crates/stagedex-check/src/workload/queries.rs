@@ -17,7 +17,7 @@ use crate::rows::{
 
 const MAX_LIMIT: usize = 100_000;
 /// Lets the server's own timeout arrive before the client's.
-const REPLY_MARGIN: Duration = Duration::from_secs(2);
+pub(super) const REPLY_MARGIN: Duration = Duration::from_secs(2);
 /// `verify` reads every file and takes no `timeout_ms`, so it gets the default of that field.
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(30);
 const REFUSED_CREDENTIALS: [Credential; 3] = [
