@@ -85,3 +85,4 @@ On 53 measurements of ordinary `dot` cases of the gate, the bytes rose by at mos
 
 - 15 rows of another source among 600,000 **built** rows have 0.87 for queries of that source, as in 0.5.0 (0.87) and 0.4.0 (0.85); 60 such rows have 0.96. Appended, they have 0.99, so a rebuild lowers their recall. The rule for appended rows would need another way to recognize them, such as the length of their residuals. `test_queries_find_the_few_built_rows_of_their_source` is expected to fail.
 - Two [groups of queries that share their neighbors](vector-gate.md#two-low-figures-that-are-small-samples) still miss under single filters (N3). With `--seed 24`, the descriptors have 0.900 under one region, where a row fails its scan bound. With `--seed 13`, diffuse proportions have 0.936 under one of 10 categories, and had 0.919.
+- Seeds 3001 to 3040 had no measurement of 514 under 0.95 with 200 queries, but seed 3018 has 0.933 to 0.943 with 1,500: 2.3 million near-duplicate chunks of 32 dimensions, under `l2` and a random filter of 1%. The rules of the last section do not change it, and its cause was not investigated. A similar table without appends passed on a cluster. The gate's `known_issue_seed_3018` expects the failure.

@@ -14,11 +14,25 @@ fn check_case(case: &Case) -> Result<(), Failed> {
     Ok(check_recall(&measurements)?)
 }
 
+/// An expected failure (A100): seed 3018 has a recall of about 0.94 under its random filter of 1%.
+fn check_known_issue() -> Result<(), Failed> {
+    let options = SampleOptions {
+        query_count: 1500,
+        ..SampleOptions::DEFAULT
+    };
+    let measurements = measure_case(&draw_case(3018), options).map_err(|it| format!("{it:#}"))?;
+    match check_recall(&measurements) {
+        Ok(()) => Err("seed 3018 reaches the target recall; move it to SEEDS".into()),
+        Err(_) => Ok(()),
+    }
+}
+
 fn main() {
     let create_trial = |case: Case| Trial::test(case.name.clone(), move || check_case(&case));
     let cases = list_generated_cases()
         .into_iter()
         .chain(SEEDS.map(draw_case));
-    let trials = cases.map(create_trial);
+    let known_issue = Trial::test("known_issue_seed_3018", check_known_issue);
+    let trials = cases.map(create_trial).chain([known_issue]);
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
 }
