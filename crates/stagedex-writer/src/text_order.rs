@@ -30,13 +30,13 @@ struct Number {
 }
 
 impl Number {
-    /// An exponent needs a decimal point, or a sign and a mantissa of one digit, as in a printed float.
-    /// `12e3` may be a hexadecimal id, and `12e-3` one with a counter.
+    /// An exponent needs one digit and then a decimal point, or a sign, as in a printed float.
+    /// `12e3` may be a hexadecimal id, and `12e-3` or `12.0e3` a clock with a counter.
     fn parse(text: &str) -> Option<Self> {
         let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
         let (mantissa, exponent) = match unsigned.split_once(['e', 'E']) {
             Some((mantissa, exponent))
-                if mantissa.contains('.')
+                if mantissa.find('.') == Some(1)
                     || (mantissa.len() == 1 && exponent.starts_with(['-', '+'])) =>
             {
                 (mantissa, exponent.parse::<i32>().ok()?)
@@ -77,7 +77,8 @@ mod tests {
 
     #[test]
     fn times_and_numbers_compare_by_value_and_other_texts_by_bytes() {
-        let ascending_series: [&[&str]; 5] = [
+        let ascending_series: [&[&str]; 6] = [
+            &["1800000000.00e1", "1800000000.00e2", "1800000001.0000"],
             &[
                 "2024-01-31",
                 "2024-01-31T12:00:00+03:00",

@@ -3,9 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-/// A number with more digits may be a timestamp, whose precision can differ between names.
-const MAX_COUNTER_DIGIT_COUNT: usize = 7;
-
 /// Returns a key for each of `paths`, by which numbers sort by value. A word that has the same length
 /// in all paths sorts by bytes, since it may be hexadecimal or a ULID.
 pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
@@ -24,26 +21,39 @@ pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec
     names.iter().map(|name| create_key(name).into()).collect()
 }
 
-/// Whether `earlier`, whose key precedes that of `later`, is the older name under every reading: its
-/// bytes precede too, or the first words that differ are counters of different lengths.
+/// Whether `earlier`, whose key precedes that of `later`, is the older name under both orders: its bytes
+/// precede too, or the names first differ in a partition's value or in a counter that has gained digits.
 pub(super) fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
     let names = [earlier, later].map(Path::to_string_lossy);
-    let [left_words, right_words] = names.each_ref().map(|name| {
-        split_words(name).map(|word| word.trim_end_matches(|it: char| !it.is_alphanumeric()))
-    });
-    let get_letters = |word: &str| word.replace(|it: char| it.is_ascii_digit(), "");
-    let is_counter = |word: &str| {
-        let mut numbers = word.split(|it: char| !it.is_ascii_digit());
-        numbers.all(|number| number.len() <= MAX_COUNTER_DIGIT_COUNT)
-    };
-    let mut differences = (left_words.zip(right_words)).filter(|(left, right)| left != right);
+    let [left_runs, right_runs] = names
+        .each_ref()
+        .map(|name| Vec::from_iter(split_runs(name)));
+    let difference = (left_runs.iter().zip(&right_runs)).position(|(left, right)| left != right);
+    let directories = [earlier, later].map(|path| path.parent().unwrap_or(path));
+    let is_partition = (directories[0].iter().zip(directories[1]))
+        .find(|(left, right)| left != right)
+        .is_some_and(|(left, _)| left.as_encoded_bytes().contains(&b'='));
     earlier <= later
-        || differences.next().is_some_and(|(left, right)| {
-            left.len() != right.len()
-                && get_letters(left) == get_letters(right)
-                && is_counter(left)
-                && is_counter(right)
+        || is_partition
+        || difference.is_some_and(|index| {
+            let (shorter, longer) = (left_runs[index], right_runs[index]);
+            let is_fraction = index > 1 && left_runs[index - 1] == b".";
+            let [left_suffix, right_suffix] = [&left_runs, &right_runs].map(|runs| {
+                let run = runs.get(index + 1).copied().unwrap_or_default();
+                run.iter().take_while(|byte| byte.is_ascii_alphabetic())
+            });
+            // Other numbers may be times of two precisions, or parts of a hexadecimal word or ULID.
+            shorter[0].is_ascii_digit()
+                && (b'1'..=b'9').contains(&longer[0])
+                && (longer.len() == shorter.len() + 1 || shorter.len() < longer.len().min(4))
+                && left_suffix.eq(right_suffix)
+                && !is_fraction
         })
+}
+
+/// Splits `text` between digits and other characters.
+fn split_runs(text: &str) -> impl Iterator<Item = &[u8]> {
+    (text.as_bytes()).chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit())
 }
 
 /// Splits `name` after each character that is no letter or digit.
@@ -53,8 +63,6 @@ fn split_words(name: &str) -> impl Iterator<Item = &str> {
 
 /// Replaces the leading zeros of each number in `word` by the count of its other digits.
 fn encode_numbers(word: &str) -> String {
-    let runs =
-        (word.as_bytes()).chunk_by(|left, right| left.is_ascii_digit() == right.is_ascii_digit());
     let encode_run = |run: &[u8]| {
         let text = String::from_utf8_lossy(run);
         if !run[0].is_ascii_digit() {
@@ -63,5 +71,5 @@ fn encode_numbers(word: &str) -> String {
         let digits = text.trim_start_matches('0');
         format!("{:03}{digits}", digits.len())
     };
-    runs.map(encode_run).collect()
+    split_runs(word).map(encode_run).collect()
 }
