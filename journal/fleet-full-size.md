@@ -32,4 +32,4 @@ The limit is 700, which leaves no room for a repeated step. `--rows` makes the t
 
 ## Rehearsal
 
-`full_size rehearse` runs the same steps as processes of one machine, with 1 million rows and 15 simulated machines. With 0.5.0 it took 106 s: no query failed, recall was 0.985, `verify` was clean, and no orphan remained.
+`full_size rehearse` runs the same steps as processes of one machine, with 1 million rows and 15 simulated machines. At 372d17cf it took 95 s: none of 7,287 queries failed, recall was 0.987, `verify` was clean, and no orphan remained.

@@ -79,7 +79,7 @@ An independent test by a model then found four tables below the target. A trace 
 
 Rejected: the rule for wide lists alone gives the first table 0.942. For the tester's small appends (0.933 in the gate), scanning only the partitions that have near rows gives 0.957, and only the lists of up to four leaves 0.974, instead of 0.983.
 
-On 53 measurements of ordinary `dot` cases of the gate, the bytes rose by at most 1.2%. The four tables read 1.5, 1.3, 1.8 and 1.2 times as much. Under `dot`, each search also passes over the directories of its segments, and compares the query with each wide centroid; that was not measured on millions of rows.
+On 53 measurements of ordinary `dot` cases of the gate, the bytes rose by at most 1.2%. The four tables read 1.5, 1.3, 1.8 and 1.2 times as much, and one of an independent test [4.8 times](bugs/costs.md#060). Under `dot`, each search also passes over the directories of its segments, and compares the query with each wide centroid; that was not measured on millions of rows.
 
 ## Remaining
 

@@ -2,16 +2,19 @@
 
 ## 0.6.0
 
-Release 0.5.0 (76a6d2c7) and 2aff3351 ran job-768 at 5,000 queries a second alternately, on a virtual machine with 32 cores of AMD EPYC without AVX-512. The table has every run, in order. The host was contended in the first pair, whose processes waited 100 s and 86 s for a core.
+Release 0.5.0 (76a6d2c7) and 01af90f3 ran job-768 at 5,000 queries a second alternately, on a virtual machine with 32 cores of AMD EPYC. The table has every run, in order. No query failed, and recall was 0.976 to 0.977.
 
-| Figure | 0.5.0 | 2aff3351 |
+| Figure | 0.5.0 | 01af90f3 |
 | --- | --- | --- |
-| Commit, s | 55.1, 35.3, 25.0 | 43.5, 33.1, 31.4 |
-| p99, ms | 612, 109, 31 | 348, 51, 46 |
-| Queries refused with 429 | 0, 0, 0 | **4,637**, 0, 0 |
-| CPU a query on the query nodes, ms | 4.39, 4.08, 3.50 | 4.35, 4.05, 4.02 |
+| Commit, s | 29.8, 31.5, 23.9 | 37.7, 33.3, 29.6 |
+| p99, ms | 38, 80, 54 | 300, 129, 46 |
+| CPU of the query node for each query during the build, ms | 3.67, 3.79, 3.38 | 4.24, 4.13, 3.82 |
 
-Recall was 0.976 to 0.977 in all. Measured alone on a busy machine, the index search takes 16% more CPU time after the fix of A100, and up to 33% more under a filter. Each bug's file has its other costs.
+**The job is slower in each pair, by 5 to 27%.** The workers' CPU time is about equal, but a query takes 9 to 16% more. The likely cause is the fix of A100: measured alone on a busy machine, the index search takes 16% more CPU time, and up to 33% more under a filter.
+
+An earlier comparison, of 2aff3351, had commits after 55.1, 35.3 and 25.0 s for 0.5.0, and 43.5, 33.1 and 31.4 s for the new code. Its host was contended in the first pair, in which the new code refused 4,637 queries with 429, and 0.5.0 none.
+
+An independent test by a model found two larger costs of that fix. After six small appends of longer rows, a `dot` query reads 4.8 times the bytes of 0.5.0 for the same recall, probably in `wide_lists.rs`; the median of 994 measurements is 1.09 times. With 90% of the rows deleted, or an unindexed `LIKE`, a search tests about 9 times the rows, in about twice the CPU time. Each bug's file has its other costs.
 
 ## 0.4.0
 

@@ -22,10 +22,10 @@ Found by an independent test by a model.
 
 `name_order.rs` now compares numbers by value, for the arguments and the directories of an upsert or update. A word of the same length in all names still sorts by bytes: a plain natural sort would reorder ULIDs and hexadecimal counters. Arguments may also ignore case. A glob that puts `day-10` before `day-2` is refused. Applying it keeps the older row, and sorting it would reverse a deliberate `log-10 log-9`.
 
-Another test showed that values reorder timestamps of different precisions (`202701091530` followed `20270110`), and ULIDs beside one shorter name. Bytes would reorder a sequence number that gains a digit. So a directory is refused if the two orders differ for neighbours that are not short counters: `test_upsert_refuses_a_directory_whose_order_is_ambiguous`.
+Another test showed that values reorder timestamps of different precisions (`202701091530` followed `20270110`), and ULIDs beside one shorter name. Bytes would reorder a sequence number that gains a digit. So a directory is refused if the two orders differ for neighbours, unless they first differ in a partition's value, or in a number without a leading zero that follows no decimal point, and that gained one digit or had under four: `test_upsert_refuses_a_directory_whose_order_is_ambiguous`.
 
 **The check.** A table without widening columns had the same description as any table of a 0.5.0 node, so the command refused `5.5` for an inferred Int64 column there. A node now always sends `widening_columns`, and without it the command leaves the rows to the node. The description also names the `inferred_partition_columns`, without which the check gave a cast error for `zip=x`, and missed `zip=01234`.
 
 **Test.** `test_upsert_takes_arguments_in_the_order_of_numbers_or_of_a_locale`, `test_numbered_files_of_a_directory_apply_by_value`, `test_upsert_refuses_a_glob_that_puts_10_before_2`, `test_files_widen_a_column_of_a_node_that_omits_widening_columns` and `test_invalid_partition_commits_nothing_and_names_its_remedy` failed without these fixes.
 
-**What remains.** The check of an `update` types an untyped column by every row, also one whose key is absent, and so refuses a later file of another type. It cannot know which keys match, and assuming that none does would commit the first file before the refusal of the second. One command for each file works. Digits after a point count as a number, as in a version, so `1.5` precedes `1.25`.
+**What remains.** The check of an `update` types an untyped column by every row, also one whose key is absent, and so refuses a later file of another type. It cannot know which keys match, and assuming that none does would commit the first file before the refusal of the second. One command for each file works. Names whose order is not that of their age, such as US dates or `export(1).csv`, apply in the order of the names.
