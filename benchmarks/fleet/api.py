@@ -86,12 +86,14 @@ def send_request(
         time.sleep(RETRY_DELAY_SECONDS)
 
 
-def wait_until(get_value: Callable[[], Any], condition: str) -> Any:
+def wait_until(
+    get_value: Callable[[], Any], condition: str, timeout_seconds: float = WAIT_TIMEOUT_SECONDS
+) -> Any:
     """Returns the first true result of `get_value`."""
-    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while not (value := get_value()):
         if time.monotonic() > deadline:
-            raise FleetError(f"timed out after {WAIT_TIMEOUT_SECONDS} s waiting until {condition}")
+            raise FleetError(f"timed out after {timeout_seconds} s waiting until {condition}")
         time.sleep(POLL_INTERVAL_SECONDS)
     return value
 

@@ -47,7 +47,7 @@ FULL_SIZE = Size(
     fault_count=12,
     fault_seconds=180,
     query_rate=500,
-    query_node_flags="--cache-size=23GiB --memory-limit=27GiB",
+    query_node_flags="--cache-size=23000MiB --memory-limit=20GiB",
 )
 REHEARSAL_SIZE = Size(
     row_count=1_000_000,
@@ -122,6 +122,14 @@ class Machine:
         share = [f"--machine-index={self.position}", f"--machine-count={count}"]
         self.run_command(f"--writer-urls=http://{self.get_host()}", *words, *share)
 
+    def list_monitor_words(self) -> list[str]:
+        port_indexes = range(1, self.size.workers_per_machine if self.role == "worker" else 1)
+        directories = (str(self.get_directory(self.arguments.directory, it)) for it in port_indexes)
+        return ["monitor", f"--host={self.get_host()}", "--other-directories", *directories]
+
+    def get_rate_flag(self) -> str:
+        return f"--rate={self.arguments.query_rate or self.size.query_rate}"
+
     def list_build_flags(self) -> list[str]:
         return [f"--shard-count={self.size.machine_counts['query']}", "--replica-count=1"]
 
@@ -148,8 +156,9 @@ def upload_rows(machine: Machine) -> None:
 
 
 def run_first_build(machine: Machine) -> None:
+    """It waits for the uploads, so it can start with them."""
     if machine.role == "client":
-        machine.run_command("commit")
+        machine.run_command("commit", f"--machine-count={machine.size.machine_counts['worker']}")
         machine.run_command("build", "--name=first", *machine.list_build_flags())
 
 
@@ -164,14 +173,14 @@ def start_tier(machine: Machine) -> None:
 def measure_idle(machine: Machine) -> None:
     if machine.role == "client":
         machine.run_command("merge-neighbors")
-        machine.run_command("run", "idle", "--name=idle", f"--rate={machine.size.query_rate}")
+        machine.run_command("run", "idle", "--name=idle", machine.get_rate_flag())
 
 
 def run_rebuild(machine: Machine) -> None:
     """The faults and the appends wait for the build, which the client submits after 10 s of queries."""
     size = machine.size
     if machine.role == "client":
-        flags = [f"--rate={size.query_rate}", "--append-percent=0", "--skip-checks"]
+        flags = [machine.get_rate_flag(), "--after=30", "--append-percent=0", "--skip-checks"]
         machine.run_command(
             "run", "scenario", "--name=rebuild", *flags, *machine.list_build_flags()
         )
@@ -185,13 +194,13 @@ def run_rebuild(machine: Machine) -> None:
 
 def check_table(machine: Machine) -> None:
     if machine.role == "client":
-        machine.run_command("verify")
-        machine.run_command("find-orphans")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(machine.run_command, ["verify", "find-orphans"]))
 
 
 def monitor_machine(machine: Machine) -> None:
     """Runs until it is stopped."""
-    machine.run_command("monitor", f"--host={machine.get_host()}")
+    machine.run_command(*machine.list_monitor_words())
 
 
 def stop_roles(machine: Machine) -> None:
@@ -234,7 +243,7 @@ def rehearse_job(arguments: argparse.Namespace) -> None:
         stack.callback(run_step, stop_roles, [it for it in machines if it.role == "store"])
         stack.callback(run_step, stop_roles, [it for it in machines if it.role != "store"])
         for machine in machines:
-            monitor = machine.create_command("monitor", f"--host={machine.get_host()}")
+            monitor = machine.create_command(*machine.list_monitor_words())
             stack.callback(stack.enter_context(subprocess.Popen(monitor)).terminate)
         for name, step in STEPS.items():
             print(f"Step {name}", flush=True)
@@ -253,6 +262,7 @@ def main() -> None:
     add("--directory", type=Path, required=True, help="for the stores' objects and the caches")
     add("--output-directory", type=Path, required=True, help="for logs and results")
     add("--rows", type=int, help="instead of the size's own")
+    add("--query-rate", type=int, help="instead of the size's own")
     arguments = parser.parse_args()
     try:
         if arguments.step == "rehearse":

@@ -29,6 +29,7 @@ CHUNK_PART_COUNT = 4
 # The second keeps the machine busy while the last part of the first is stored.
 CONCURRENT_CHUNK_COUNT = 2
 UPLOAD_ATTEMPT_COUNT = 3
+UPLOAD_TIMEOUT_SECONDS = 3600
 
 # For each query, the sort keys and ids of its nearest rows.
 Neighbors = list[list[tuple[float, int]]]
@@ -41,6 +42,7 @@ def add_commands(add_parser: AddParser) -> None:
     append = add_parser("append", help="append this machine's share of rows during the next build")
     delete = add_parser("delete", help="delete this machine's share of --deleted-percent")
     commit.set_defaults(run=commit_rows)
+    commit.add_argument("--machine-count", type=int, default=0, help="the uploads to wait for")
     merge.set_defaults(run=merge_neighbors)
     for parser, run in ((upload, upload_rows), (append, append_share), (delete, delete_share)):
         parser.set_defaults(run=run)
@@ -169,7 +171,21 @@ def write_ground_truth(arguments: argparse.Namespace, row_count: int, shares: li
     get_ground_truth_path(arguments).write_text(json.dumps(ground_truth))
 
 
+def count_finished_uploads(arguments: argparse.Namespace) -> int:
+    try:
+        return int(send_request(f"{get_table_url(arguments)}_neighbors")["row_count"])
+    except FleetError as error:
+        if error.status != 404:
+            raise
+        return 0
+
+
 def commit_rows(arguments: argparse.Namespace) -> None:
+    wait_until(
+        lambda: count_finished_uploads(arguments) >= arguments.machine_count,
+        f"{arguments.machine_count} machines have uploaded their rows",
+        UPLOAD_TIMEOUT_SECONDS,
+    )
     report_result(arguments, Transaction(arguments, range(arguments.rows)).commit_parts())
 
 

@@ -10,6 +10,7 @@ import statistics
 import time
 from collections import defaultdict
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,9 @@ def add_commands(add_parser: AddParser) -> None:
     monitor.add_argument("--interval", type=float, default=5, help="in seconds")
     monitor.add_argument("--duration", type=float, default=math.inf, help="in seconds")
     monitor.add_argument("--host", default=socket.gethostname(), help="that of `start`")
+    monitor.add_argument(
+        "--other-directories", type=Path, nargs="*", default=[], help="of further local processes"
+    )
     monitor.set_defaults(run=monitor_machine)
 
     summary = add_parser("summarize-machines", help="report each role's load in a period")
@@ -70,14 +74,15 @@ def read_counters(arguments: argparse.Namespace) -> Figures:
         "received_mb": max((int(row[1]) for row in interfaces), default=0) / 1e6,
         "sent_mb": max((int(row[9]) for row in interfaces), default=0) / 1e6,
     }
-    for role in ROLES:
+    role_counters = defaultdict[str, float](float)
+    for role, directory in product(ROLES, [arguments.directory, *arguments.other_directories]):
         # `find_role_pid` would take the file's lock, and could fail a concurrent `start`.
         with suppress(OSError, ValueError):
-            pid = int(get_pid_path(arguments.directory, role).read_text())
+            pid = int(get_pid_path(directory, role).read_text())
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            counters[f"{role}_cores"] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
-            counters[f"{role}_user_cores"] = int(fields[11]) / TICKS_PER_SECOND
-    return counters
+            role_counters[f"{role}_cores"] += (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+            role_counters[f"{role}_user_cores"] += int(fields[11]) / TICKS_PER_SECOND
+    return counters | role_counters
 
 
 def read_gauges(arguments: argparse.Namespace) -> Figures:
