@@ -8,10 +8,12 @@ use futures::future::BoxFuture;
 use stagedex_cache::{Cache, Medium, Pin};
 use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Cancellation, FileRef, Result};
-use stagedex_search::{Job, Resource, ResourceKind, Searcher, ShardResult, ShardTask, Snapshot};
+use stagedex_search::{
+    Job, Resource, ResourceKind, Searcher, ShardResult, ShardTask, Snapshot, visit_resource_groups,
+};
 use stagedex_storage::{Store, verify_object};
 use stagedex_table::Manifest;
-use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement};
+use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement, ResourceList};
 use tokio::sync::Semaphore;
 
 use crate::thread_pools::ThreadPools;
@@ -89,7 +91,8 @@ impl Backend for SearchBackend {
         snapshot: &Arc<Snapshot>,
         shard_index: u32,
         is_partial: bool,
-    ) -> Vec<stagedex_tier::Resource<Resource>> {
+        list: &mut ResourceList<'_, Resource>,
+    ) {
         let convert = |resource: Resource| stagedex_tier::Resource {
             id: resource.id,
             kind: match resource.kind {
@@ -102,12 +105,12 @@ impl Backend for SearchBackend {
             spill_bytes: resource.resident_file().map(|file| file.content_length),
             is_derived: resource.is_derived(),
             is_vector_column: resource.is_vector_column(),
+            load_order: resource.get_load_order(),
             source: resource,
         };
-        let resources = self
-            .searcher
-            .list_resources(snapshot, shard_index, is_partial);
-        resources.into_iter().map(convert).collect()
+        visit_resource_groups(snapshot, shard_index, is_partial, &mut |key, create| {
+            list.add_group(key, || create().into_iter().map(convert).collect());
+        });
     }
 
     fn measure_resource(&self, resource: &Resource) -> Option<BoxFuture<'static, Result<u64>>> {

@@ -52,6 +52,7 @@ pub use describe::{describe_column, describe_manifest, find_calibration, get_ind
 pub use output::{OutputFormat, QueryOutput};
 pub use query::{Query, Step};
 pub use resource::{Resource, ResourceKind};
+pub use resource_list::visit_resource_groups;
 pub use searcher::Searcher;
 pub use snapshot::{Snapshot, get_index_type};
 pub use task::{Job, ShardResult, ShardTask};

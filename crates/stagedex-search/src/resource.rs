@@ -9,7 +9,8 @@ use stagedex_core::{
     Result, RowAddress, Schema, Segment,
 };
 use stagedex_index::{
-    CreateObject, IndexType, RowBatch, RowSource, SearchContext, compute_object_key, get_file_key,
+    CreateObject, FileAccess, IndexType, RowBatch, RowSource, SearchContext, compute_object_key,
+    get_file_key,
 };
 use stagedex_rows::FragmentMetadata;
 use stagedex_scalar::{ColumnValues, KeyHashes, KeyOrder, RowBlock, RowBuckets, SegmentColumn};
@@ -43,6 +44,8 @@ pub struct Resource {
     pub memory_bytes: u64,
     /// An estimate of the file content that stays in memory or on local disk.
     pub range_bytes: u64,
+    /// Whether it opens a file of a text index.
+    pub(crate) is_text_file: bool,
     pub(crate) content: Content,
 }
 
@@ -68,7 +71,7 @@ pub(crate) enum Content {
 pub(crate) struct BucketSource {
     pub index_type: &'static dyn IndexType,
     pub segment: Arc<Segment>,
-    pub fragments: Vec<Arc<Fragment>>,
+    pub fragments: Arc<[Arc<Fragment>]>,
     pub schema: Arc<Schema>,
     pub column: String,
 }
@@ -114,6 +117,25 @@ impl Resource {
                 | Content::BlockDeletions(_)
                 | Content::DeletedTerms(_)
         )
+    }
+
+    /// The resources of a shard get room and start loading in ascending order of this.
+    pub fn get_load_order(&self) -> u128 {
+        let reads_others = self.is_derived() || matches!(self.content, Content::KeyOrder(..));
+        // If memory is short, the files that every search opens whole must get it first. Text parts
+        // come last, because a search reads only a few ranges of each.
+        let (is_late, size_bytes) = match &self.content {
+            Content::OpenFile(index_type, file) => match index_type.get_file_access(file) {
+                FileAccess::Replicated { .. } => (false, 0),
+                _ => (self.is_text_file, file.content_length),
+            },
+            _ => (true, u64::MAX),
+        };
+        let flags = [self.kind == ResourceKind::Column, reads_others, is_late];
+        let class = flags
+            .iter()
+            .fold(0, |class, &it| 2 * class + u128::from(it));
+        class << 64 | u128::from(size_bytes)
     }
 
     pub fn is_vector_column(&self) -> bool {

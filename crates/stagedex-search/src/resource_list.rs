@@ -1,10 +1,11 @@
-//! Lists all that a warm query of a shard needs, without I/O.
+//! Lists all that a warm query of a shard needs, without I/O, in groups that few commits change.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use foldhash::HashSet;
 use stagedex_core::{Column, ColumnType, FileRef, Fragment, IndexKind};
-use stagedex_index::{FileAccess, IndexType, compute_object_key, get_deletion_key, get_file_key};
+use stagedex_index::{FileAccess, compute_object_key, get_deletion_key, get_file_key};
 use stagedex_rows::FragmentFooter;
 use stagedex_scalar::{ColumnValues, KeyHashes, KeyOrder, RowBlock, RowBuckets};
 use stagedex_table::Index;
@@ -31,6 +32,9 @@ const MAX_LOADED_VALUE_BYTES: u64 = 128;
 /// Bounds the time to load a wide table.
 const MAX_SHORT_COLUMN_COUNT: usize = 16;
 
+/// Receives a group's key, which determines its resources, and a function that returns those.
+type GroupVisitor<'a> = dyn FnMut(Option<u128>, &mut dyn FnMut() -> Vec<Resource>) + 'a;
+
 struct ResourceList<'a> {
     snapshot: &'a Snapshot,
     view: &'a ShardView,
@@ -40,6 +44,9 @@ struct ResourceList<'a> {
     ordered_columns: Vec<(usize, &'a Column)>,
     /// By position in the schema. A commit may renumber the ids of new columns, but not their names.
     column_keys: Vec<u128>,
+    /// Identifies the schema and the definitions of the indexes.
+    definition_key: u128,
+    /// Of the group that is being listed.
     resources: Vec<Resource>,
 }
 
@@ -48,6 +55,22 @@ pub(crate) fn list_resources(
     shard_index: u32,
     is_partial: bool,
 ) -> Vec<Resource> {
+    let (mut resources, mut ids) = (Vec::new(), HashSet::default());
+    visit_resource_groups(snapshot, shard_index, is_partial, &mut |_, create| {
+        resources.extend(create().into_iter().filter(|it| ids.insert(it.id)));
+    });
+    resources.sort_by_key(Resource::get_load_order);
+    resources
+}
+
+/// Visits all that a warm query of the shard needs. With `is_partial`, segments may be unfinished, and
+/// it visits only what single files need.
+pub fn visit_resource_groups(
+    snapshot: &Snapshot,
+    shard_index: u32,
+    is_partial: bool,
+    visit: &mut GroupVisitor<'_>,
+) {
     let indexes = &snapshot.manifest().indexes;
     let scalar_columns = indexes.iter().filter_map(|index| match &index.spec.kind {
         IndexKind::Scalar { column } => Some(column.as_str()),
@@ -69,59 +92,115 @@ pub(crate) fn list_resources(
             .iter()
             .map(|it| compute_object_key(&it.name))
             .collect(),
+        definition_key: compute_object_key((
+            snapshot.schema(),
+            Vec::from_iter(indexes.iter().map(|index| &index.spec.kind)),
+        )),
         resources: Vec::new(),
     };
-    let mut text_ids = HashSet::default();
     for (position, index) in indexes.iter().enumerate() {
-        let start = list.resources.len();
-        list.add_index(position, index, is_partial);
-        if let IndexKind::Text { .. } = index.spec.kind {
-            text_ids.extend(list.resources[start..].iter().map(|resource| resource.id));
+        list.visit_index_files(position, &index.spec.kind, visit);
+        if !is_partial {
+            visit(None, &mut || {
+                list.add_index_structures(position, index);
+                std::mem::take(&mut list.resources)
+            });
         }
     }
-    for (position, fragment) in list.view.fragments.fragments().iter().enumerate() {
-        list.add_fragment(position, fragment, is_partial);
+    for block in list.view.filter_scope.get_blocks().blocks() {
+        list.visit_block(block, is_partial, visit);
     }
-    if !is_partial {
-        for block in list.view.filter_scope.get_blocks().blocks() {
-            list.add_block(block);
-        }
-    }
-    let (mut resources, mut ids) = (list.resources, HashSet::default());
-    resources.retain(|resource| ids.insert(resource.id));
-    resources.sort_by_key(|resource| {
-        let reads_others =
-            resource.is_derived() || matches!(resource.content, Content::KeyOrder(..));
-        // If memory is short, the files that every search opens whole must get it first. Text parts
-        // come last, because a search reads only a few ranges of each.
-        let memory_order = match &resource.content {
-            Content::OpenFile(index_type, file) => match index_type.get_file_access(file) {
-                FileAccess::Replicated { .. } => (false, 0),
-                _ => (text_ids.contains(&resource.id), file.content_length),
-            },
-            _ => (true, u64::MAX),
-        };
-        (
-            resource.kind == ResourceKind::Column,
-            reads_others,
-            memory_order,
-        )
-    });
-    resources
 }
 
 impl<'a> ResourceList<'a> {
-    fn add_index(&mut self, position: usize, index: &Index, is_partial: bool) {
+    /// `description` must determine what `add_resources` adds, given the definitions.
+    fn visit_group(
+        &mut self,
+        description: impl Hash,
+        visit: &mut GroupVisitor<'_>,
+        add_resources: impl Fn(&mut Self),
+    ) {
+        let key = compute_object_key((self.definition_key, description));
+        visit(Some(key), &mut || {
+            add_resources(self);
+            std::mem::take(&mut self.resources)
+        });
+    }
+
+    fn visit_index_files(
+        &mut self,
+        position: usize,
+        kind: &IndexKind,
+        visit: &mut GroupVisitor<'_>,
+    ) {
+        let replicated_files = &self.snapshot.replicated_files[position];
+        self.visit_group(("replicated", position, replicated_files), visit, |list| {
+            for file in replicated_files {
+                list.add_index_file(kind, file);
+            }
+        });
+        for view in &self.view.indexes[position].segments {
+            self.visit_group(("segment", position, view.content_key), visit, |list| {
+                let files = view.segment.files.iter();
+                for file in files.filter(|it| replicated_files.binary_search(it).is_err()) {
+                    list.add_index_file(kind, file);
+                }
+            });
+        }
+    }
+
+    fn visit_block(&mut self, block: &RowBlock, is_partial: bool, visit: &mut GroupVisitor<'_>) {
+        if let Some(deletion_key) = block.deletion_key {
+            let has_bit_set = !is_partial && block.row_count >= MIN_BLOCK_ROW_COUNT;
+            self.visit_group(("deletions", deletion_key), visit, |list| {
+                block.fragments.iter().for_each(|it| list.add_deletions(it));
+            });
+            if let Some(id) = BlockDeletions::find_key(block).filter(|_| has_bit_set) {
+                self.visit_group(("bit set", id), visit, |list| {
+                    let (memory_bytes, block) = (BlockDeletions::count_bytes(block), block.clone());
+                    let content = Content::BlockDeletions(block);
+                    list.add_object(id, ResourceKind::Column, memory_bytes, content);
+                });
+            }
+        }
+        // `KeyOrder` takes the place of a key lookup, which may span all shards.
+        let derived_files = (block.fragments.iter().flat_map(|it| &it.derived_files))
+            .filter(|file| file.encoding != stagedex_index::KEY_LOOKUP_ENCODING)
+            .map(|derived| &derived.file);
+        let file_keys = Vec::from_iter(derived_files.clone().map(get_file_key));
+        self.visit_group(("derived", file_keys), visit, |list| {
+            for file in derived_files.clone() {
+                list.add_whole_file(ResourceKind::Rows, file);
+            }
+        });
+        self.visit_group(("fragments", block.key), visit, |list| {
+            block.fragments.iter().for_each(|it| list.add_fragment(it));
+        });
+        if is_partial {
+            return;
+        }
+        for (index, column) in self.snapshot.schema().columns.iter().enumerate() {
+            if let ColumnType::Vector { .. } = column.column_type {
+                let positions = block.positions.clone();
+                let kinds = Vec::from_iter(positions.map(|it| self.find_vector_kind(it, column)));
+                self.visit_group(("vectors", block.key, index, &kinds), visit, |list| {
+                    for (fragment, kind) in block.fragments.iter().zip(&kinds) {
+                        if let Some(kind) = *kind {
+                            list.add_column(fragment, index, kind);
+                        }
+                    }
+                });
+            }
+        }
+        self.visit_group(("codes", block.key), visit, |list| {
+            list.add_block_codes(block)
+        });
+    }
+
+    fn add_index_structures(&mut self, position: usize, index: &Index) {
         let (kind, schema) = (&index.spec.kind, self.snapshot.schema());
         let segments = &self.view.indexes[position].segments;
-        let own_files = segments.iter().flat_map(|view| &view.segment.files);
-        for file in self.snapshot.replicated_files[position]
-            .iter()
-            .chain(own_files)
-        {
-            self.add_index_file(get_index_type(kind), file);
-        }
-        if is_partial || matches!(kind, IndexKind::Scalar { .. }) {
+        if matches!(kind, IndexKind::Scalar { .. }) {
             return;
         }
         for segment in segments {
@@ -166,16 +245,18 @@ impl<'a> ResourceList<'a> {
         }
     }
 
-    fn add_index_file(&mut self, index_type: &'static dyn IndexType, file: &FileRef) {
+    fn add_index_file(&mut self, kind: &IndexKind, file: &FileRef) {
+        let index_type = get_index_type(kind);
         match index_type.get_file_access(file) {
             FileAccess::Resident { memory_bytes } | FileAccess::Replicated { memory_bytes } => {
-                let content = Content::OpenFile(index_type, file.clone());
-                self.add_object(
-                    get_file_key(file),
-                    ResourceKind::Index,
+                self.resources.push(Resource {
+                    id: get_file_key(file),
+                    kind: ResourceKind::Index,
                     memory_bytes,
-                    content,
-                );
+                    range_bytes: 0,
+                    is_text_file: matches!(kind, IndexKind::Text { .. }),
+                    content: Content::OpenFile(index_type, file.clone()),
+                });
             }
             FileAccess::Ranges => self.add_whole_file(ResourceKind::Index, file),
         }
@@ -198,7 +279,7 @@ impl<'a> ResourceList<'a> {
             .fragment_ids
             .iter()
             .filter_map(|id| manifest.find_fragment(id));
-        let fragments: Vec<_> = fragments.cloned().collect();
+        let fragments: Arc<[_]> = fragments.cloned().collect();
         let row_count: u64 = fragments.iter().map(|f| u64::from(f.row_count)).sum();
         if row_count < MIN_BUCKETED_ROW_COUNT {
             return;
@@ -255,19 +336,10 @@ impl<'a> ResourceList<'a> {
         columns
     }
 
-    fn add_block(&mut self, block: &RowBlock) {
+    fn add_block_codes(&mut self, block: &RowBlock) {
         let schema = self.snapshot.schema();
         if block.row_count < MIN_BLOCK_ROW_COUNT {
             return;
-        }
-        if let Some(id) = BlockDeletions::find_key(block) {
-            let content = Content::BlockDeletions(block.clone());
-            self.add_object(
-                id,
-                ResourceKind::Column,
-                BlockDeletions::count_bytes(block),
-                content,
-            );
         }
         if block.has_scattered_keys {
             let (id, memory_bytes) = (KeyHashes::get_key(block), KeyHashes::count_bytes(block));
@@ -287,7 +359,7 @@ impl<'a> ResourceList<'a> {
         }
     }
 
-    fn add_fragment(&mut self, position: usize, fragment: &Arc<Fragment>, is_partial: bool) {
+    fn add_deletions(&mut self, fragment: &Fragment) {
         if let Some(deletions) = &fragment.deletions {
             self.add_object(
                 get_deletion_key(deletions),
@@ -300,14 +372,10 @@ impl<'a> ResourceList<'a> {
                 self.add_whole_file(ResourceKind::Rows, file);
             }
         }
-        // `KeyOrder` takes the place of a key lookup, which may span all shards.
-        for derived in fragment
-            .derived_files
-            .iter()
-            .filter(|file| file.encoding != stagedex_index::KEY_LOOKUP_ENCODING)
-        {
-            self.add_whole_file(ResourceKind::Rows, &derived.file);
-        }
+    }
+
+    /// Omits the vector columns.
+    fn add_fragment(&mut self, fragment: &Arc<Fragment>) {
         let schema = self.snapshot.schema();
         let content = Content::KeyOrder(schema.clone(), fragment.clone());
         self.add_object(
@@ -316,40 +384,47 @@ impl<'a> ResourceList<'a> {
             KeyOrder::estimate_bytes(fragment),
             content,
         );
-        let (file_key, file_bytes) = (get_file_key(&fragment.file), fragment.file.content_length);
-        let footer_bytes = FragmentFooter::estimate_bytes(fragment);
-        if file_bytes <= MAX_WHOLE_FRAGMENT_BYTES {
+        if fragment.file.content_length <= MAX_WHOLE_FRAGMENT_BYTES {
             return self.resources.push(Resource {
-                id: file_key,
+                id: get_file_key(&fragment.file),
                 kind: ResourceKind::Rows,
-                memory_bytes: footer_bytes,
-                range_bytes: file_bytes,
+                memory_bytes: FragmentFooter::estimate_bytes(fragment),
+                range_bytes: fragment.file.content_length,
+                is_text_file: false,
                 content: Content::Fragment(fragment.clone(), None),
             });
         }
-        let columns = schema.columns.iter().zip(&fragment.column_bytes);
-        for (index, (column, &column_bytes)) in columns.enumerate() {
-            let kind = match column.column_type {
-                ColumnType::Vector { .. } if is_partial => continue,
-                ColumnType::Vector { .. } => match self.find_vector_kind(position, column) {
-                    Some(kind) => kind,
-                    None => continue,
-                },
-                _ if self.is_indexed(column) => ResourceKind::Rows,
-                _ => ResourceKind::Column,
-            };
-            self.resources.push(Resource {
-                id: file_key ^ self.column_keys[index],
-                kind,
-                memory_bytes: if column.name == schema.key {
-                    footer_bytes
-                } else {
-                    0
-                },
-                range_bytes: column_bytes.min(file_bytes),
-                content: Content::Fragment(fragment.clone(), Some((schema.clone(), index))),
-            });
+        for (index, column) in schema.columns.iter().enumerate() {
+            match column.column_type {
+                ColumnType::Vector { .. } => {}
+                _ if self.is_indexed(column) => {
+                    self.add_column(fragment, index, ResourceKind::Rows)
+                }
+                _ => self.add_column(fragment, index, ResourceKind::Column),
+            }
         }
+    }
+
+    /// Adds the schema's column `index`, unless `fragment` lacks it or is loaded whole.
+    fn add_column(&mut self, fragment: &Arc<Fragment>, index: usize, kind: ResourceKind) {
+        let (schema, file_bytes) = (self.snapshot.schema(), fragment.file.content_length);
+        let column_bytes = fragment.column_bytes.get(index);
+        let Some(&column_bytes) = column_bytes.filter(|_| file_bytes > MAX_WHOLE_FRAGMENT_BYTES)
+        else {
+            return;
+        };
+        self.resources.push(Resource {
+            id: get_file_key(&fragment.file) ^ self.column_keys[index],
+            kind,
+            memory_bytes: if schema.columns[index].name == schema.key {
+                FragmentFooter::estimate_bytes(fragment)
+            } else {
+                0
+            },
+            range_bytes: column_bytes.min(file_bytes),
+            is_text_file: false,
+            content: Content::Fragment(fragment.clone(), Some((schema.clone(), index))),
+        });
     }
 
     fn is_indexed(&self, column: &Column) -> bool {
@@ -392,6 +467,7 @@ impl<'a> ResourceList<'a> {
             kind,
             memory_bytes,
             range_bytes: 0,
+            is_text_file: false,
             content,
         });
     }
@@ -402,6 +478,7 @@ impl<'a> ResourceList<'a> {
             kind,
             memory_bytes: 0,
             range_bytes: file.content_length,
+            is_text_file: false,
             content: Content::WholeFile(file.clone()),
         });
     }

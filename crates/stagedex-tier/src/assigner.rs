@@ -11,13 +11,14 @@ use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_storage::{ObjectVersion, WriteOutcome};
 
 use crate::assignment::{AssignedShard, AssignedTable, Assignment, Resharding, ShardSize};
-use crate::backend::{Backend, ResourceKind};
+use crate::backend::Backend;
 use crate::catalog::{TableViews, View};
 use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::ownership::TierView;
 use crate::peers::POLL_DURATION;
 use crate::placement::{Member, place_shards};
 use crate::protocol::{NodeKey, Request};
+use crate::resource_group::measure_shard;
 
 /// Sizes are measured this often. Other changes have an effect at once.
 const SIZE_INTERVAL: Duration = Duration::from_secs(1);
@@ -434,31 +435,18 @@ fn list_layouts<B: Backend>(
 }
 
 /// `views` have their revisions, and the committed one is first.
-fn get_shard_size<B: Backend>(views: &[(Option<u64>, &View<B>)], shard_index: u32) -> ShardSize {
-    if let Some((None, committed)) = views.first() {
-        let resources = committed.get_resources(shard_index);
-        if views
-            .iter()
-            .all(|(_, view)| Arc::ptr_eq(view.get_resources(shard_index), resources))
-        {
-            return committed.get_shard_size(shard_index, || measure_shard(views, shard_index));
-        }
+fn get_shard_size<'a, B: Backend>(
+    views: &[(Option<u64>, &'a View<B>)],
+    shard_index: u32,
+) -> ShardSize {
+    let get_groups = |(revision, view): &(Option<u64>, &'a View<B>)| {
+        (revision.is_some(), view.get_resources(shard_index))
+    };
+    let lists = Vec::from_iter(views.iter().map(get_groups));
+    if let Some((None, committed)) = views.first()
+        && lists.iter().all(|(_, it)| Arc::ptr_eq(it, lists[0].1))
+    {
+        return committed.get_shard_size(shard_index, || measure_shard(&lists));
     }
-    measure_shard(views, shard_index)
-}
-
-fn measure_shard<B: Backend>(views: &[(Option<u64>, &View<B>)], shard_index: u32) -> ShardSize {
-    let (mut size, mut ids) = (ShardSize::default(), foldhash::HashSet::default());
-    for (revision, view) in views {
-        for resource in view.get_resources(shard_index).iter() {
-            if resource.kind != ResourceKind::Column && ids.insert(resource.id) {
-                size.memory_bytes += resource.memory_bytes;
-                size.range_bytes += resource.range_bytes;
-                if revision.is_some() && resource.spill_bytes.is_some() {
-                    size.staged_bytes += resource.memory_bytes;
-                }
-            }
-        }
-    }
-    size
+    measure_shard(&lists)
 }

@@ -11,6 +11,7 @@ use stagedex_core::{FileRef, Result};
 use stagedex_table::Manifest;
 
 use crate::admission::Permit;
+use crate::resource_group::ResourceList;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResourceKind {
@@ -38,6 +39,8 @@ pub struct Resource<S> {
     pub is_derived: bool,
     /// Whether it is a vector column. As a [`ResourceKind::Column`], it is placed after all others.
     pub is_vector_column: bool,
+    /// The resources of a shard get room and start loading in ascending order of this.
+    pub load_order: u128,
     pub source: S,
 }
 
@@ -82,14 +85,15 @@ pub trait Backend: Send + Sync + 'static {
         shard_index: u32,
     ) -> bool;
 
-    /// Returns what warm queries of a shard need, in the order in which to load it. If the snapshot
-    /// `is_partial`, its segments may be unfinished.
+    /// Adds what warm queries of a shard need to `list`. If the snapshot `is_partial`, its segments
+    /// may be unfinished.
     fn list_resources(
         &self,
         snapshot: &Self::Snapshot,
         shard_index: u32,
         is_partial: bool,
-    ) -> Vec<Resource<Self::Source>>;
+        list: &mut ResourceList<'_, Self::Source>,
+    );
 
     /// Returns the memory that a resource will hold, without allocating it, or `None` if that cannot
     /// be far above [`Resource::memory_bytes`].

@@ -14,9 +14,10 @@ use tokio::sync::Notify;
 use twox_hash::XxHash3_64;
 
 use crate::assignment::{Assignment, ShardSize};
-use crate::backend::{Backend, Resource};
+use crate::backend::Backend;
 use crate::health::MAX_IO_DELAY;
 use crate::protocol::ChangeFlags;
+use crate::resource_group::{GroupCache, ResourceGroups};
 
 /// A table counts as queried for this long after a query. One that the tier does not hold is also
 /// forgotten after this long without an event.
@@ -29,11 +30,9 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The revision of a pushed version that queries cannot use yet. Those of announcements are random.
 pub(crate) const PUSHED_REVISION: u64 = 0;
 
-pub(crate) type Resources<S> = Arc<[Resource<S>]>;
-
 /// What is computed from one shard of a view, at its first use.
 struct ShardCache<S> {
-    resources: OnceLock<Resources<S>>,
+    resources: OnceLock<ResourceGroups<S>>,
     size: OnceLock<ShardSize>,
 }
 
@@ -55,6 +54,7 @@ pub(crate) struct View<B: Backend> {
     pub is_staged: bool,
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
+    group_cache: Arc<Mutex<GroupCache<B::Source>>>,
     /// Views share the entry of a shard in which they do not differ.
     shards: Vec<Arc<ShardCache<B::Source>>>,
     unmerged_count: OnceLock<u32>,
@@ -71,11 +71,12 @@ impl<B: Backend> View<B> {
         !self.is_partial && !self.is_staged
     }
 
-    pub fn get_resources(&self, shard_index: u32) -> &Resources<B::Source> {
+    pub fn get_resources(&self, shard_index: u32) -> &ResourceGroups<B::Source> {
         self.shards[shard_index as usize].resources.get_or_init(|| {
             let (backend, snapshot) = (&self.backend, &self.snapshot);
-            let resources = backend.list_resources(snapshot, shard_index, self.is_partial);
-            resources.into()
+            self.group_cache.lock().collect_groups(|list| {
+                backend.list_resources(snapshot, shard_index, self.is_partial, list);
+            })
         })
     }
 
@@ -176,6 +177,7 @@ pub(crate) struct Table<B: Backend> {
     environment: SharedEnvironment,
     changed: Arc<Notify>,
     follow_time: Duration,
+    group_cache: Arc<Mutex<GroupCache<B::Source>>>,
     state: Mutex<State<B>>,
 }
 
@@ -358,6 +360,7 @@ impl<B: Backend> Table<B> {
             is_staged: flags.is_staged,
             manifest,
             backend,
+            group_cache: self.group_cache.clone(),
             unmerged_count: OnceLock::new(),
         })
     }
@@ -556,6 +559,7 @@ impl<B: Backend> Catalog<B> {
             environment: self.environment.clone(),
             changed: self.changed.clone(),
             follow_time: self.environment.now(),
+            group_cache: Arc::default(),
             state: Mutex::new(State {
                 latest: None,
                 confirmed: None,

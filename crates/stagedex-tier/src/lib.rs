@@ -5,7 +5,7 @@
 //! | Find the nodes, and detect their failures | `peer`, `peers`, `description` |
 //! | Decide whether this node is healthy | `health`, `usage` |
 //! | Map shards to nodes | `shard_count`, `assignment`, `placement`, `assigner` |
-//! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `switchover`, `load_plan`, `loader`, `load_limit`, `pacing` |
+//! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `switchover`, `resource_group`, `load_plan`, `settled_set`, `loader`, `load_limit`, `pacing` |
 //! | Admit or refuse whole queries | `query_limit` |
 //! | Queue the jobs of one node | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
@@ -44,9 +44,11 @@ mod query_limit;
 mod query_sample;
 mod readiness;
 mod registration;
+mod resource_group;
 mod routing;
 mod server;
 mod session;
+mod settled_set;
 mod shard_count;
 mod switchover;
 mod tier;
@@ -62,6 +64,7 @@ pub use peer::Transport;
 pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
 pub use protocol::{Capacity, ShardKey, ShardState};
 pub use publisher::TierPublisher;
+pub use resource_group::ResourceList;
 pub use session::{Session, SessionTimes};
 pub use shard_count::{ShardPlan, TierFit};
 pub use tier::{Tier, TierOptions};

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use foldhash::fast::FixedState;
 
 use crate::backend::{Placement, Resource, ResourceKind};
-use crate::catalog::Resources;
 use crate::protocol::{Capacity, ShardKey};
+use crate::resource_group::ResourceGroups;
 
 /// By the resource's id. The fixed seed keeps the order of iteration deterministic.
 pub(crate) type ResourceMap<T> = HashMap<u128, T, FixedState>;
@@ -25,7 +25,9 @@ pub(crate) struct DemandKey {
 /// The resources of one shard in one view.
 pub(crate) struct Demand<S> {
     pub key: DemandKey,
-    pub resources: Resources<S>,
+    pub groups: ResourceGroups<S>,
+    /// The part of `groups` that is needed and not settled, in load order. [`crate::settled_set`] sets it.
+    pub resources: Vec<Arc<Resource<S>>>,
     pub includes_columns: bool,
     /// Whether its new files came with the announcement.
     pub is_attached: bool,
@@ -38,14 +40,10 @@ pub(crate) struct Demand<S> {
 impl<S> Demand<S> {
     /// Whether it is of an announcement, and needs exactly what `other` needs of the latest version.
     pub fn is_duplicate_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.resources, &other.resources)
+        Arc::ptr_eq(&self.groups, &other.groups)
             && (self.key.revision.is_some() && other.key.revision.is_none())
             && self.includes_columns == other.includes_columns
             && !self.may_evict_shard
-    }
-
-    pub fn is_needed(&self, resource: &Resource<S>) -> bool {
-        self.includes_columns || resource.kind != ResourceKind::Column
     }
 }
 
@@ -76,6 +74,15 @@ impl Footprint {
         if self.memory_bytes > 0 || self.disk_bytes == 0 {
             self.memory_bytes = memory_bytes;
         }
+    }
+
+    pub fn count_bytes(self) -> u64 {
+        self.memory_bytes + self.disk_bytes
+    }
+
+    pub fn add_footprint(&mut self, other: Self) {
+        self.memory_bytes += other.memory_bytes;
+        self.disk_bytes += other.disk_bytes;
     }
 
     /// Subtracts `other`, unless it does not fit. Returns whether it did.
@@ -118,6 +125,8 @@ impl Priority {
 pub(crate) struct LoadPlan {
     /// `None` for a resource without room.
     pub placements: ResourceMap<Option<Placement>>,
+    /// The ids in the order of their placement, each with its footprint, or its size if it has no room.
+    pub order: Vec<(u128, Footprint)>,
     pub free: Footprint,
 }
 
@@ -155,6 +164,12 @@ impl LoadPlan {
         }
     }
 
+    /// Iterates over the part of `order` that has no room, or is spilled.
+    pub fn iterate_displaced(&self) -> impl Iterator<Item = (u128, Footprint)> {
+        let order = self.order.iter().copied();
+        order.filter(|(id, _)| matches!(self.placements[id], None | Some(Placement::Spilled)))
+    }
+
     /// Whether searches of `demand` need no store.
     fn has_room<S>(&self, demand: &Demand<S>) -> bool {
         let is_optional = |it: &Resource<S>| it.kind == ResourceKind::Column || it.is_derived;
@@ -183,8 +198,7 @@ impl LoadPlan {
         }
         let mut plan = Self::place_demands(&fitting, capacity, find_current, has_priority);
         for demand in deferred {
-            let mut resources =
-                Vec::from_iter(demand.resources.iter().filter(|it| demand.is_needed(it)));
+            let mut resources = Vec::from_iter(demand.resources.iter().map(Arc::as_ref));
             resources
                 .sort_by_key(|it| (it.kind == ResourceKind::Column, Priority::new(it, capacity)));
             plan.place_resources(resources, find_current);
@@ -204,6 +218,7 @@ impl LoadPlan {
                 resource_count,
                 FixedState::default(),
             ),
+            order: Vec::with_capacity(resource_count),
             free: Footprint {
                 memory_bytes: capacity.memory_bytes,
                 disk_bytes: capacity.disk_bytes,
@@ -214,7 +229,7 @@ impl LoadPlan {
             let (mut resources, more_columns): (Vec<_>, Vec<_>) = demands
                 .iter()
                 .filter(|demand| has_priority(demand) == is_first)
-                .flat_map(|demand| demand.resources.iter().filter(|it| demand.is_needed(it)))
+                .flat_map(|demand| demand.resources.iter().map(Arc::as_ref))
                 .partition(|resource| resource.kind != ResourceKind::Column);
             columns.push(more_columns);
             resources.sort_by_key(|resource| Priority::new(resource, capacity));
@@ -242,6 +257,11 @@ impl LoadPlan {
         let mut is_memory_short = false;
         for resource in resources {
             let placement = self.placements.entry(resource.id).or_insert_with(|| {
+                let size = Footprint {
+                    memory_bytes: resource.memory_bytes,
+                    disk_bytes: resource.range_bytes,
+                };
+                let (_, footprint) = self.order.push_mut((resource.id, size));
                 if resource.is_derived && is_memory_short {
                     return None;
                 }
@@ -253,7 +273,8 @@ impl LoadPlan {
                     _ => Some((placement, Footprint::estimate(resource, placement)?)),
                 };
                 let others = [Placement::Disk, Placement::Memory, Placement::Spilled];
-                let (placement, _) = current
+                let placement;
+                (placement, *footprint) = current
                     .filter(|(placement, _)| *placement != Placement::Spilled)
                     .into_iter()
                     .chain(others.into_iter().filter_map(get_option))
@@ -287,6 +308,7 @@ mod tests {
             spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
             is_derived: false,
             is_vector_column: false,
+            load_order: 0,
             source: (),
         };
         let create_demand = |(index_id, revision)| {
@@ -303,7 +325,8 @@ mod tests {
             ];
             Demand {
                 key: DemandKey { shard, revision },
-                resources: resources.map(create_resource).into(),
+                groups: Arc::default(),
+                resources: resources.map(create_resource).map(Arc::new).into(),
                 includes_columns: true,
                 is_attached: false,
                 may_evict_shard: false,
@@ -346,6 +369,7 @@ mod tests {
             spill_bytes: (id < 2).then_some(memory_bytes),
             is_derived: id == 2,
             is_vector_column: false,
+            load_order: 0,
             source: (),
         };
         let sizes = [(50, 0), (50, 0), (10, 0), (5, 20)];
@@ -362,7 +386,8 @@ mod tests {
                 shard,
                 revision: None,
             },
-            resources: resources.collect::<Vec<_>>().into(),
+            groups: Arc::default(),
+            resources: resources.map(Arc::new).collect(),
             includes_columns: true,
             is_attached: false,
             may_evict_shard: false,

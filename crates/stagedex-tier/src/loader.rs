@@ -13,11 +13,11 @@ use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 use tokio::sync::Notify;
 
 use crate::backend::{Backend, Placement, Resource, ResourceKind};
-use crate::catalog::Resources;
 use crate::load_limit::{DemandClass, count_allowed_loads};
 use crate::load_plan::{Demand, DemandKey, Footprint, LoadPlan, ResourceMap};
 use crate::load_queue::{Load, LoadQueue};
 use crate::protocol::{Capacity, ShardKey};
+use crate::settled_set::{SettledSet, Settlement};
 use crate::usage::StallDetector;
 
 /// If there is room, a resource stays this long after its last use, for queries of older versions.
@@ -54,10 +54,12 @@ pub(crate) struct DemandProgress {
 }
 
 struct Entry<B: Backend> {
-    resources: Resources<B::Source>,
+    resource: Arc<Resource<B::Source>>,
     resource_index: usize,
     demand_indexes: Vec<usize>,
     is_committed: bool,
+    /// Whether it is no [`ResourceKind::Column`] in some demand.
+    is_searched: bool,
     demand_time: Duration,
     placement: Option<Placement>,
     /// The last placement that was started, and what it takes.
@@ -75,7 +77,7 @@ struct Entry<B: Backend> {
 
 impl<B: Backend> Entry<B> {
     fn resource(&self) -> &Resource<B::Source> {
-        &self.resources[self.resource_index]
+        &self.resource
     }
 
     fn count_bytes(&self) -> u64 {
@@ -98,6 +100,24 @@ impl<B: Backend> Entry<B> {
             && self.failure.as_ref().is_none_or(|&(_, placement, time)| {
                 now >= time || self.placement != Some(placement)
             })
+    }
+
+    /// Returns `None` unless it is loaded as planned, or is a column that no demand has room for.
+    fn find_settlement(&self) -> Option<Settlement> {
+        let footprint = match (self.placement, &self.loaded) {
+            _ if self.demand_indexes.is_empty() || self.failure.is_some() => return None,
+            (None, _) if !self.is_searched => None,
+            (Some(planned), Some((loaded, _)))
+                if planned == *loaded && planned != Placement::Spilled =>
+            {
+                Some(self.footprint.filter(|it| it.0 == planned)?.1)
+            }
+            _ => return None,
+        };
+        Some(Settlement {
+            footprint,
+            size_bytes: self.count_bytes(),
+        })
     }
 
     fn add_to_progress(&self, all_progress: &mut [DemandProgress]) {
@@ -144,7 +164,9 @@ struct State<B: Backend> {
     /// The index in `demands` and `progress` of each demand, or of the one that it duplicates.
     demand_indexes: BTreeMap<DemandKey, usize>,
     progress: Vec<DemandProgress>,
+    /// Without the settled resources.
     entries: ResourceMap<Entry<B>>,
+    settled: SettledSet<B::Source, Entry<B>>,
     queue: LoadQueue,
     utilization: f64,
     replan_time: Option<Duration>,
@@ -157,7 +179,7 @@ struct State<B: Backend> {
 impl<B: Backend> State<B> {
     fn has_demands(&self, demands: &[Demand<B::Source>]) -> bool {
         let get_identity = |demand: &Demand<_>| {
-            let resources = Arc::as_ptr(&demand.resources).addr();
+            let resources = Arc::as_ptr(&demand.groups).addr();
             let flags = (demand.includes_columns, demand.may_evict_shard);
             (demand.key.clone(), resources, flags)
         };
@@ -172,16 +194,16 @@ impl<B: Backend> State<B> {
                 entry.demand_indexes.clear();
                 entry.demand_time = now;
             }
-            (entry.placement, entry.is_committed) = (None, false);
+            (entry.placement, entry.is_committed, entry.is_searched) = (None, false, false);
         }
         for (demand_index, demand) in self.demands.iter().enumerate() {
-            let resources = demand.resources.iter().enumerate();
-            for (resource_index, resource) in resources.filter(|(_, it)| demand.is_needed(it)) {
+            for (resource_index, resource) in demand.resources.iter().enumerate() {
                 let entry = self.entries.entry(resource.id).or_insert_with(|| Entry {
-                    resources: demand.resources.clone(),
+                    resource: resource.clone(),
                     resource_index,
                     demand_indexes: Vec::new(),
                     is_committed: false,
+                    is_searched: false,
                     demand_time: now,
                     placement: None,
                     footprint: None,
@@ -191,9 +213,9 @@ impl<B: Backend> State<B> {
                     loaded: None,
                     failure: None,
                 });
-                // This releases the list of an older version.
-                (entry.resources, entry.resource_index) =
-                    (demand.resources.clone(), resource_index);
+                // The source of an older version may refer to files that cleanup deletes.
+                (entry.resource, entry.resource_index) = (resource.clone(), resource_index);
+                entry.is_searched |= resource.kind != ResourceKind::Column;
                 entry.demand_indexes.push(demand_index);
                 entry.is_committed |= demand.key.revision.is_none();
                 entry.placement = plan.placements[&resource.id];
@@ -222,6 +244,10 @@ impl<B: Backend> State<B> {
 
     fn rebuild_queue(&mut self, backend: &B, now: Duration) {
         self.progress = vec![DemandProgress::default(); self.demands.len()];
+        self.settled.visit_settled_bytes(|index, bytes| {
+            self.progress[index].loaded_bytes += bytes.loaded_bytes;
+            self.progress[index].missing_bytes += bytes.missing_bytes;
+        });
         for entry in self.entries.values() {
             entry.add_to_progress(&mut self.progress);
         }
@@ -282,6 +308,7 @@ impl<B: Backend> Loader<B> {
                 demand_indexes: BTreeMap::new(),
                 progress: Vec::new(),
                 entries: ResourceMap::default(),
+                settled: SettledSet::new(capacity),
                 queue,
                 utilization: 0.0,
                 replan_time: None,
@@ -316,10 +343,15 @@ impl<B: Backend> Loader<B> {
 
     fn update_plan(self: &Arc<Self>, state: &mut State<B>, now: Duration) {
         state.unplanned_bytes = 0;
-        let find_current = |id| state.entries.get(&id)?.footprint;
-        let plan = LoadPlan::new(&state.demands, self.capacity, &find_current);
+        let (demands, entries) = (&mut state.demands, &mut state.entries);
+        let plan = state
+            .settled
+            .create_plan(demands, entries, |it| it.footprint);
         state.apply_plan(&plan, now);
         state.unload_resources(plan.free, now);
+        state
+            .settled
+            .settle_resources(&mut state.entries, Entry::find_settlement);
         state.rebuild_queue(&self.backend, now);
         let has_timer = |it: &Entry<B>| it.demand_indexes.is_empty() || it.failure.is_some();
         let has_timers = state.entries.values().any(has_timer);
@@ -416,7 +448,7 @@ impl<B: Backend> Loader<B> {
     }
 
     fn spawn_load(self: &Arc<Self>, entry: &Entry<B>, placement: Placement) -> RemoteHandle<()> {
-        let (resources, index) = (entry.resources.clone(), entry.resource_index);
+        let resource = entry.resource.clone();
         let (backend, environment) = (self.backend.clone(), self.environment.clone());
         let loader = Arc::downgrade(self);
         let is_measured = entry.excess_bytes > 0;
@@ -426,7 +458,7 @@ impl<B: Backend> Loader<B> {
                 source,
                 memory_bytes,
                 ..
-            } = &resources[index];
+            } = &*resource;
             let result = loop {
                 let measurement = (!is_measured).then(|| backend.measure_resource(source));
                 let result = match OptionFuture::from(measurement.flatten()).await {

@@ -175,7 +175,8 @@ impl Ownership {
             for (revision, view) in views.filter(|(_, view)| view.is_needed(table.is_queried)) {
                 let shards = iterate_shards(&table.name, view.shard_count).filter(is_owned);
                 demands.extend(shards.map(|shard| Demand {
-                    resources: view.get_resources(shard.index).clone(),
+                    groups: view.get_resources(shard.index).clone(),
+                    resources: Vec::new(),
                     may_evict_shard: self.evictable_shards.contains(&shard) && is_rebuild(view),
                     key: DemandKey { shard, revision },
                     is_staged: view.is_staged,

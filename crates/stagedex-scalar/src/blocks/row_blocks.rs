@@ -21,7 +21,7 @@ const MIN_FRAGMENT_WEIGHT: u64 = MEAN_ROW_COUNT / 256;
 #[derive(Clone)]
 pub struct RowBlock {
     /// Identifies the files of the fragments.
-    pub(super) key: u128,
+    pub key: u128,
     /// Identifies those and their deletions, if there are any.
     pub deletion_key: Option<u128>,
     /// The positions of `fragments` in their [`FragmentSet`].

@@ -1,6 +1,6 @@
 //! A search that returns its shards' fragments, and that counts its reads of the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, FragmentId, Result};
 use stagedex_storage::Store;
 use stagedex_table::{Manifest, Shard};
-use stagedex_tier::{Backend, DiskDelays, JobClass, Permit, Placement, Resource, ResourceKind};
+use stagedex_tier::{
+    Backend, DiskDelays, JobClass, Permit, Placement, Resource, ResourceKind, ResourceList,
+};
 use twox_hash::XxHash3_64;
 
 use crate::cluster::{SECOND, THREAD_COUNT};
@@ -127,7 +129,8 @@ impl Backend for FakeBackend {
         shards: &Vec<Arc<Shard>>,
         index: u32,
         _: bool,
-    ) -> Vec<Resource<FileRef>> {
+        list: &mut ResourceList<'_, FileRef>,
+    ) {
         let create_resource = |file: &FileRef| Resource {
             id: XxHash3_64::oneshot(file.path.as_bytes()).into(),
             kind: get_resource_kind(file),
@@ -136,10 +139,14 @@ impl Backend for FakeBackend {
             spill_bytes: None,
             is_derived: file.path.ends_with("derived"),
             is_vector_column: false,
+            load_order: 0,
             source: file.clone(),
         };
-        let files = iterate_files(&shards[index as usize]);
-        files.map(create_resource).collect()
+        let mut paths = BTreeSet::new();
+        for file in iterate_files(&shards[index as usize]).filter(|it| paths.insert(&it.path)) {
+            let resource = create_resource(file);
+            list.add_group(Some(resource.id), || vec![resource]);
+        }
     }
 
     fn load_resource(
