@@ -22,9 +22,7 @@ Found by an independent test by a model.
 
 **A file in flight.** A review of that fix found that the head's condition does not protect any single endpoint either. A query node's upload was retried on the empty store, its commit was retried until the volume was back, and the append got 200 with a missing file. On a custom endpoint, the read-back of each upload now reads the record too.
 
-**Open, from a third independent test by a model.** The outputs of workers have no such check. On a single file store, an output can be uploaded and verified while the store is empty, and committed once the volume is back; after a purge, a data file is then missing. The file check of `final_files.rs` should read the record too. Also, a query node that starts on the empty store keeps the id of the record that it wrote there. It then stays ready but refuses appends with 503 until it restarts, which 0.5.0 did not.
-
-**Left.** A coordinator that starts on a single empty store cannot tell it from a new one. Restart it once the volume is back. Reads of such an endpoint still report `damaged_file`, or a missing table, until its volume is back.
+The outputs of workers, and nodes that start on the empty store, have [their own fix](l116-uploads-to-an-only-endpoint.md).
 
 **Test.** `test_empty_endpoint.py`.
 

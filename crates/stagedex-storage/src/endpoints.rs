@@ -3,14 +3,15 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
 use object_store::GetOptions;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result};
 
 use crate::record::decode_write_id;
 use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
-use crate::store::{Location, RESERVED_DIRECTORY};
+use crate::store::{HEAD_DIRECTORY, Location, RESERVED_DIRECTORY};
 use crate::{Payload, Store};
 
 /// A new process has no expired token, so a 401 that lasts this long means a wrong key.
@@ -19,7 +20,7 @@ const FIRST_ACCESS_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// What each endpoint records about itself. The list is empty for a single endpoint.
 ///
 /// Format 1 stored the same fields by position.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Membership {
     urls: Vec<String>,
     endpoint_index: usize,
@@ -71,14 +72,17 @@ impl Store {
         result.map_err(|failure| failure.into_error("read", &get_record_path()))
     }
 
-    /// Fails transiently if the endpoint at `index` stays unreachable, or has lost the record that it
-    /// had when this process started, as after a restart without its volume.
-    pub(crate) async fn require_record(&self, index: usize) -> Result<(), Failure> {
+    /// Fails transiently if the endpoint at `index` stays unreachable, or has lost its record, as after
+    /// a restart without its volume.
+    async fn require_record(&self, index: usize) -> Result<(), Failure> {
         let request = || async {
             let result = self.request_record(index).await;
             result.unwrap_or_else(|error| Err(Failure::Permanent(error.message)))
         };
         let has_record = self.shared.has_endpoint_records.load(Ordering::Relaxed);
+        if has_record && !self.shared.is_volume_bound.load(Ordering::Relaxed) {
+            self.bind_volume().await;
+        }
         let mut result = request().await;
         // The status of one response may be damaged.
         if has_record && matches!(result, Err(Failure::NotFound)) {
@@ -94,22 +98,56 @@ impl Store {
         }
     }
 
-    /// Whether each write must be accompanied by [`Self::require_record`]. On one endpoint that is
+    /// Binds this process to the current record of the only endpoint, if that has a table. A process
+    /// that starts on an empty store cannot tell a new store from one that lacks its volume, so the
+    /// first volume with a table replaces the one that it started on. The next check repeats a
+    /// failed attempt.
+    async fn bind_volume(&self) {
+        if matches!(self.has_objects(HEAD_DIRECTORY).await, Ok(true))
+            && matches!(
+                self.check_membership(&Membership::default()).await,
+                Ok(true)
+            )
+        {
+            self.shared.is_volume_bound.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Runs [`Self::require_record`] for a PUT to `location`. It makes no retry, which could reach the
+    /// endpoint after a restart with its volume, so the caller must repeat the PUT instead.
+    pub(crate) fn confirm_volume(
+        &self,
+        location: &Location<'_>,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<(), Failure>> {
+        let store = self.with_retry_timeout(Duration::ZERO);
+        let (store, index) = (
+            store.with_min_attempt_timeout(timeout),
+            location.endpoint_index,
+        );
+        async move { store.require_record(index).await }.boxed()
+    }
+
+    /// Whether each write must be accompanied by [`Self::confirm_volume`]. On one endpoint that is
     /// empty, a commit fails by itself, unless the store applies its condition to a missing head.
     pub(crate) fn must_check_writes(&self) -> bool {
         (self.count_endpoints() > 1 || self.updates_missing_keys())
             && self.shared.has_endpoint_records.load(Ordering::Relaxed)
     }
 
-    /// Runs [`Self::require_record`] for an upload whose PUT was not checked. Otherwise a file could
+    /// Runs [`Self::confirm_volume`] for an upload whose PUT was not checked. Otherwise a file could
     /// reach an only endpoint while it is empty, and its commit the same endpoint with its volume.
     /// A cloud service has no volume to lose.
-    pub(crate) async fn check_upload(&self, location: &Location<'_>) -> Result<(), Failure> {
+    pub(crate) async fn check_upload(
+        &self,
+        location: &Location<'_>,
+        timeout: Duration,
+    ) -> Result<(), Failure> {
         let has_record = self.shared.has_endpoint_records.load(Ordering::Relaxed);
         if !has_record || self.must_check_writes() || self.get_cloud_provider().is_some() {
             return Ok(());
         }
-        self.require_record(location.endpoint_index).await
+        self.confirm_volume(location, timeout).await
     }
 
     /// A record of another write counts as missing: a node that starts on an empty store writes one.
@@ -118,9 +156,9 @@ impl Store {
         let (location, options) = (self.locate_on(endpoint_index, &path)?, GetOptions::new());
         let response = self.download(&location, &options, SMALL_REQUEST_TIMEOUT, None);
         Ok(response.await.and_then(|(_, body)| {
-            let expected = self.shared.record_write_ids[endpoint_index].get();
+            let expected = *self.shared.record_write_ids[endpoint_index].lock();
             match (decode_write_id(&path, body.into_bytes()), expected) {
-                (Ok(write_id), Some(&expected)) if write_id != expected => Err(Failure::NotFound),
+                (Ok(write_id), Some(expected)) if write_id != expected => Err(Failure::NotFound),
                 _ => Ok(()),
             }
         }))
@@ -175,7 +213,6 @@ impl Store {
         let Some((record, write_id)) = self.read_payload_and_write_id(&location).await? else {
             return Ok(false);
         };
-        _ = self.shared.record_write_ids[expected.endpoint_index].set(write_id);
         let recorded = record.value.decode_versioned::<Membership, Membership>()?;
         if recorded.urls != expected.urls {
             return Err(Error::invalid_input(format!(
@@ -190,6 +227,7 @@ impl Store {
                 expected.endpoint_index, recorded.endpoint_index
             )));
         }
+        *self.shared.record_write_ids[expected.endpoint_index].lock() = Some(write_id);
         Ok(true)
     }
 

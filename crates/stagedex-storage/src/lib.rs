@@ -60,4 +60,4 @@ pub use read_back::{READ_BACK_LABEL, VERIFY_WINDOW_BYTES};
 pub use record::{ObjectVersion, Payload, Record, RecordChange, WriteOutcome, decode_record};
 pub use source::{SourceBucket, SourceBuckets, SourceObject};
 pub use source_url::SourceUrl;
-pub use store::{MAX_OBJECT_SIZE, Store};
+pub use store::{HEAD_DIRECTORY, MAX_OBJECT_SIZE, Store};

@@ -51,7 +51,7 @@ impl Store {
                 .await?;
             let results = join(
                 reader.is_stored(location, payload),
-                reader.check_upload(location),
+                reader.check_upload(location, timeout),
             );
             let (is_stored, check) = Box::pin(results).await;
             check?;

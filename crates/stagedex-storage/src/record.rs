@@ -441,7 +441,7 @@ impl Store {
         let mut retry = Retry::new(self, SMALL_REQUEST_TIMEOUT);
         let mut may_be_applied = false;
         let failure = loop {
-            let response = self.send_put(
+            let response = self.send_checked_put(
                 location,
                 object.clone().into(),
                 mode.clone(),

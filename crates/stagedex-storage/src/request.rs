@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, try_join};
+use futures::future::{OptionFuture, join};
 use futures::{FutureExt, TryStreamExt};
 use object_store::{GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
 use stagedex_core::{AlignedBuffer, Error, ErrorKind, Result};
@@ -136,15 +136,14 @@ impl Store {
         let response = self.await_response(timeout, request);
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
-            let check = self.require_record(location.endpoint_index).boxed();
-            // A refusal waits for the check too: its read-back could find an earlier attempt on the
-            // empty endpoint.
-            let response = response.map(|result| match result {
-                Err(failure) if failure.is_transient() => Err(failure),
-                result => Ok(result),
-            });
-            let results = try_join(response, check).boxed().await;
-            results.and_then(|(result, ())| result)
+            let check = || self.confirm_volume(location, timeout);
+            match join(response, check()).boxed().await {
+                (Err(failure), _) if failure.is_transient() => Err(failure),
+                (result, Ok(())) => result,
+                // A refusal needs the check too: its read-back could find an earlier attempt on the
+                // empty endpoint.
+                (result, Err(_)) => check().await.and(result),
+            }
         } else {
             response.await
         };
@@ -154,6 +153,23 @@ impl Store {
             // Includes statuses that this PUT cannot get, so that they are confirmed like a refusal.
             _ => Failure::Permanent(failure.to_string()),
         })
+    }
+
+    /// Like [`Self::send_put`], followed by [`Self::check_upload`] unless the PUT is an update, which
+    /// an empty endpoint refuses by itself.
+    pub(crate) async fn send_checked_put(
+        &self,
+        location: &Location<'_>,
+        payload: PutPayload,
+        mode: PutMode,
+        timeout: Duration,
+    ) -> Result<PutResult, Failure> {
+        let is_update = matches!(mode, PutMode::Update(_));
+        let result = self.send_put(location, payload, mode, timeout).await;
+        if !is_update && matches!(result, Ok(_) | Err(Failure::ConditionFailed)) {
+            self.check_upload(location, timeout).await?;
+        }
+        result
     }
 
     /// Rewrites an object for the sake of its timestamp. If the store throttles the write and the
@@ -185,7 +201,7 @@ impl Store {
     pub(crate) async fn upload(&self, location: &Location<'_>, payload: PutPayload) -> Result<()> {
         check_upload_size(location, &payload)?;
         let attempt =
-            |timeout| self.send_put(location, payload.clone(), PutMode::Overwrite, timeout);
+            |timeout| self.send_checked_put(location, payload.clone(), PutMode::Overwrite, timeout);
         match self.retry(LARGE_REQUEST_TIMEOUT, attempt).await {
             Ok(_) => Ok(()),
             Err(failure) => Err(failure.into_error("write", location.path)),

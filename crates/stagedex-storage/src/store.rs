@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Add;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -29,6 +29,9 @@ pub const MAX_OBJECT_SIZE: u64 = 5000 << 20;
 /// The directory of this crate's own objects, which listings omit.
 pub(crate) const RESERVED_DIRECTORY: &str = "_store";
 
+/// The directory that has an object for each table. A store without one holds no data.
+pub const HEAD_DIRECTORY: &str = "heads";
+
 /// Bounds the sockets of a process, however many of its threads use files. Records are exempt, so
 /// that a lease renewal never waits behind row data.
 pub(crate) const MAX_CONCURRENT_TRANSFERS: usize = 128;
@@ -47,8 +50,10 @@ pub(crate) struct Shared {
     pub updates_missing_keys: AtomicBool,
     /// Whether this process has seen the record of each endpoint, whose absence then shows a loss.
     pub has_endpoint_records: AtomicBool,
-    /// The write id of each endpoint's record when this process first read it.
-    pub record_write_ids: Vec<OnceLock<u64>>,
+    /// The write id of each endpoint's record, which identifies its volume.
+    pub record_write_ids: Vec<Mutex<Option<u64>>>,
+    /// See [`Store::bind_volume`].
+    pub is_volume_bound: AtomicBool,
     /// Empty, or ends with a slash.
     pub prefix: String,
     pub environment: SharedEnvironment,
@@ -126,7 +131,10 @@ impl Store {
         let shared = Shared {
             read_windows,
             cloud_provider,
-            record_write_ids: vec![OnceLock::new(); clients.endpoints.len()],
+            record_write_ids: Vec::from_iter(clients.endpoints.iter().map(|_| Mutex::default())),
+            is_volume_bound: AtomicBool::new(
+                clients.endpoints.len() > 1 || cloud_provider.is_some(),
+            ),
             endpoints: clients.endpoints,
             record_refusal: clients.record_refusal,
             is_access_confirmed: AtomicBool::new(false),

@@ -7,7 +7,7 @@ use stagedex_core::{Error, Result};
 use crate::identifiers::parse_number_pair;
 use crate::{Fingerprint, ObjectId, TransactionId};
 
-pub(crate) const HEAD_PREFIX: &str = "heads";
+pub(crate) const HEAD_PREFIX: &str = stagedex_storage::HEAD_DIRECTORY;
 /// The directory of all objects of all tables, except their heads and checkpoints.
 pub const TABLE_PREFIX: &str = "tables";
 const CHECKPOINT_PREFIX: &str = "checkpoints";

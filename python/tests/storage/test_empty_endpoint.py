@@ -6,6 +6,7 @@ from urllib.parse import unquote
 
 import pytest
 from harness import TABLE, create_products, is_listening, wait_for
+from stagedex import TextIndex
 
 
 def restart_store(store, directory):
@@ -108,3 +109,64 @@ def test_file_that_reaches_an_only_endpoint_while_it_is_empty_is_uploaded_again(
     status = append.result().status
     rows = node.send_query(consistency="strong").require_success()["rows"]
     assert len(rows) == 2 or status != 200
+
+
+@pytest.mark.parametrize("is_record_delayed", [False, True])
+def test_build_commits_no_file_that_reached_only_an_empty_store(testbed, is_record_delayed):
+    """With `is_record_delayed`, reads of the store's record fail until the volume is back."""
+    leader_proxy = testbed.start_coordinator("--lease-timeout=60s", store_proxy=True).store_proxy
+    proxy, is_uploaded = testbed.start_worker(store_proxy=True).store_proxy, threading.Event()
+    table = testbed.coordinator.create_table(create_products(0, 3), TextIndex("title"))
+    table.delete("id = 0")
+
+    def forward_upload(request):
+        if is_record_delayed and request.matches("GET", "/_store/endpoints"):
+            return None
+        reply = request.forward()
+        if request.matches("PUT", "/files/") and reply.status == 200:
+            is_uploaded.set()
+        return reply
+
+    def restart_empty(request):
+        # A leader that finds no head fails the build. This one reads none until the volume is back.
+        leader_proxy.handle_http = lambda it: None if "/heads/" in it.path else it.forward()
+        restart_store(testbed.store, testbed.directory / "empty")
+        proxy.handle_http = forward_upload
+
+    proxy.intercept_requests("PUT", "/files/", restart_empty)
+    job = table.rebuild_indexes(purge=True)
+    wait_for("the upload", is_uploaded.is_set)
+    # Without the check, the leader verifies the file and starts the commit during this time.
+    time.sleep(2)
+    restart_store(testbed.store, testbed.directory / "store")
+    proxy.clear_fault()
+    leader_proxy.clear_fault()
+    job.wait()
+    rows = testbed.start_query_node().send_query().require_success()["rows"]
+    assert sorted(row["id"] for row in rows) == [1, 2]
+
+
+@pytest.mark.parametrize("restarts_all_nodes", [False, True])
+def test_nodes_that_started_on_an_empty_store_write_once_its_volume_is_back(
+    testbed, restarts_all_nodes
+):
+    coordinator = testbed.start_coordinator("--lease-timeout=2s")
+    coordinator.create_table(create_products(0, 2))
+    if restarts_all_nodes:
+        coordinator.stop()
+    restart_store(testbed.store, testbed.directory / "empty")
+    if restarts_all_nodes:
+        coordinator.start().wait_until_ready()
+        testbed.start_worker()
+    node = testbed.start_query_node()
+    restart_store(testbed.store, testbed.directory / "store")
+    wait_for("a write", lambda: node.send_post("append", create_products(2, 1)).status == 200, 40)
+    if restarts_all_nodes:
+        table = node.connect().open_table(TABLE)
+        assert table.create_index(TextIndex("title")).wait()["state"] == "committed"
+
+    # The node now keeps to this volume, also if another one has a record and tables.
+    coordinator.stop()
+    restart_store(testbed.store, testbed.directory / "other")
+    testbed.start_coordinator().create_table(create_products(0, 1))
+    assert node.send_post("append", create_products(1, 1), timeout=4).status != 200

@@ -1,0 +1,35 @@
+# L116: a build committed a file that only the empty store had
+
+Found by an independent test by a model.
+
+**Symptom.** A single file store restarted without its volume during a purge. The worker uploaded the rewritten rows, the leader verified them, and the commit succeeded once the volume was back. Every query then got `damaged_file`. It needs a leader that reads no head meanwhile, since a missing head fails the build.
+
+A second symptom was a regression of the [first fix](l116-endpoint-restarted-empty.md). A node that had started on the empty store refused appends with 503 until it restarted.
+
+**Cause.** On one endpoint, only uploads that are read back checked the store's record. And a node kept the id of the first record that it read, which was then the one that it had written to the empty store.
+
+## Uploads
+
+| Option | Verdict |
+| --- | --- |
+| Read the record beside the verification of `final_files.rs` | A verification takes many reads, each of which would need it. It leaves out the build log and the records of multipart appends. |
+| Read it beside each PUT, as with several endpoints | A proxy can hold the PUT until the store has restarted, while the read passes at once. |
+| **Read it after each PUT that is no update** | Chosen. An update fails by itself on an empty store. |
+
+The check had a second mistake, also in the writers' uploads and with several endpoints: its read was retried. If the empty store stopped between the PUT's response and that read, the retry reached the volume and passed. A check now makes one attempt, with the PUT's timeout, and its failure repeats the PUT. A check beside a PUT is repeated once when the PUT has ended, so that one failed read does not repeat a large upload.
+
+## Nodes that start on the empty store
+
+| Option | Verdict |
+| --- | --- |
+| Accept an older record | A restored backup has a new timestamp, and an empty store can have a clock that is behind. |
+| Only coordinators write the record, and other nodes wait | It fails if the coordinator restarts too, and breaks scripts that start a query node first. |
+| **Keep the record of the first volume that has a table** | Chosen. A store without a table has nothing to lose. |
+
+Until a process has seen a table, each check first lists `heads/`.
+
+**Left.** A cluster on which a table was created while the volume was absent has data on two volumes. Its nodes keep to the one that they wrote, and refuse writes to the other until they restart. So do nodes that started while all of several endpoints were empty. Reads of an empty store still report `damaged_file` or a missing table.
+
+**Tests.** `test_build_commits_no_file_that_reached_only_an_empty_store` and `test_nodes_that_started_on_an_empty_store_write_once_its_volume_is_back` failed without the fix.
+
+**Cost.** On a single custom endpoint, one small GET after each PUT that had no check, and one listing for each process. A cloud service has neither.
