@@ -14,7 +14,7 @@ A column was a number if every field was one, and otherwise text. So one `NA` or
 
 A column that is wholly `3/4/2024` or `$5` is refused too, because it compares just as wrongly. The remedy had to be cheaper than declaring every column, so the commands got `--string-columns`, which sends the existing parameter `string_column_names`.
 
-A table does not record whether a column has held dates or only empty strings. So a later CSV file with other text is refused in both cases.
+After dates, a later CSV file with other text is refused. After only empty strings, which a table [now records](bugs/l107-empty-string-and-nan-become-null.md), only one with numbers is.
 
 ## Cost
 

@@ -12,4 +12,19 @@ Found by an independent test by a model.
 
 **Cost.** A client of JSON may get a string in a float column. A writer that quotes nulls too, such as pandas with `QUOTE_ALL`, now stores empty strings for them.
 
-**What remains.** `""` is still null in a column that has had no text yet. An empty string would keep it from becoming a number, and the writers that quote everything produce such columns. `test_csv_column_of_only_empty_strings_keeps_them` is expected to fail.
+## A column without other text
+
+`""` stayed null there, because an empty string keeps a column from becoming a number, and some writers spell null that way.
+
+| Option | Verdict |
+| --- | --- |
+| Make the column `string` | Later numbers would silently be text (A103). |
+| Store `""`, as JSON does | A later file with text would be refused, as it is after dates. |
+| Read a stored `""` as null once numbers arrive | It changes a stored value, and every index would have to follow. |
+| **Store `""`, and record that the column has had no date** | Chosen |
+
+With the limit `has_only_empty_text`, later text makes the column `string`, and later numbers are refused. A release that drops the field refuses both, as before. If the header and a record have only quoted fields, the writer has no other spelling of null, so `""` stays null there. No reader can tell the two apart in such a file.
+
+`test_quoted_empty_field_is_kept_before_any_other_text` and `test_numbers_after_empty_strings_do_not_become_text` failed without the fix.
+
+**Cost.** pandas with `QUOTE_NONNUMERIC` writes NaN as `""`. If a numeric column has no value in its first file, its later numbers are now refused; declare its type.

@@ -80,6 +80,25 @@ pub struct WideningLimits {
     pub has_empty_list: bool,
     /// A time that 64 bits of nanoseconds cannot hold, such as `9999-12-31`.
     pub exceeds_nanosecond_range: bool,
+    /// Whether `has_date_text` is set for empty strings alone.
+    #[serde(default)]
+    pub has_only_empty_text: bool,
+}
+
+impl WideningLimits {
+    /// Whether the column may have held a date as text.
+    pub fn has_dates(self) -> bool {
+        self.has_date_text && !self.has_only_empty_text
+    }
+
+    /// Adds the values that `other` stands for.
+    pub fn merge_limits(&mut self, other: Self) {
+        let has_dates = self.has_dates() || other.has_dates();
+        self.has_date_text |= other.has_date_text;
+        self.has_empty_list |= other.has_empty_list;
+        self.exceeds_nanosecond_range |= other.exceeds_nanosecond_range;
+        self.has_only_empty_text = self.has_date_text && !has_dates;
+    }
 }
 
 /// Whether fragments and indexes of the time type `narrow` can be read as `wide`.
@@ -134,10 +153,7 @@ impl Column {
             merged.column_type = self.merge_type(other)?;
         }
         merged.can_widen &= other.can_widen;
-        let limits = &mut merged.widening_limits;
-        limits.has_date_text |= other.widening_limits.has_date_text;
-        limits.has_empty_list |= other.widening_limits.has_empty_list;
-        limits.exceeds_nanosecond_range |= other.widening_limits.exceeds_nanosecond_range;
+        merged.widening_limits.merge_limits(other.widening_limits);
         merged.allows_type(&merged.column_type).then_some(merged)
     }
 

@@ -36,6 +36,11 @@ impl KeyMemory {
         }
     }
 
+    /// Returns memory for keys that a budget of `self` already covers. No other request waits for it.
+    pub fn create_unshared(&self) -> Self {
+        Self::new(self.max_request_bytes)
+    }
+
     /// Runs `collect` once or twice. The caller keeps the returned budget for as long as the keys, and
     /// must hold no other.
     pub async fn collect_keys<T, F: Future<Output = Result<T>>>(

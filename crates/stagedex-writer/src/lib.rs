@@ -9,6 +9,7 @@ mod body;
 mod commit;
 mod deletion_files;
 mod edit_queues;
+mod excluded_rows;
 mod forwarding;
 mod fragment_upload;
 mod group;

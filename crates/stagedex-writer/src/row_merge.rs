@@ -15,9 +15,10 @@ use stagedex_core::{Error, Key, Result, RowAddress, Schema, split_by_bytes};
 use stagedex_index::KeyColumnBuilder;
 use stagedex_rows::{FieldPath, Input, InputPart, Omissions, PartialRows, RowReader};
 use stagedex_storage::StoreFileSource;
-use stagedex_table::{Manifest, NewRows};
+use stagedex_table::{Manifest, NewRows, Operation};
 use tokio::runtime::Handle;
 
+use crate::excluded_rows::SelectedRows;
 use crate::fragment_upload::compute_part_bytes;
 use crate::key_budget::KeyBudget;
 use crate::key_set::{KeyMatch, KeySet};
@@ -33,25 +34,24 @@ const BATCH_BYTES: u64 = 8 << 20;
 /// The validated input of an update.
 pub(crate) struct UpdateInput {
     input: Input,
-    parts: Vec<InputPart>,
+    pub parts: Vec<InputPart>,
+    pub row_count: u64,
     pub schema: Arc<Schema>,
     /// The fragment id of each of its rows is an index in `parts`.
     pub keys: Arc<KeySet>,
     pub order: Option<Arc<OrderColumn>>,
-    _key_budget: KeyBudget,
+    pub key_budget: KeyBudget,
 }
 
 impl WriteTransaction<'_> {
-    pub async fn read_update_keys(
+    /// `operation` is an update, or an upsert whose rows are compared before they are uploaded.
+    pub async fn read_keys(
         &self,
-        input: &Input,
+        operation: Operation,
+        rows: &SelectedRows,
         if_greater: Option<&str>,
-        table_schema: &Arc<Schema>,
     ) -> Result<UpdateInput> {
-        // An update keeps every value that its rows omit.
-        let input = &input.without_partitions();
-        let options = &self.limits.options;
-        let schema = self.adapt_schema(table_schema.clone(), input).await?;
+        let (input, schema, options) = (&rows.input, rows.schema.clone(), &self.limits.options);
         let part_bytes = compute_part_bytes(options.fragment_bytes);
         let parts = self
             .inspect_input(input, move |input| input.split_parts(part_bytes))
@@ -82,14 +82,17 @@ impl WriteTransaction<'_> {
             )
         };
         let (((keys, omitted_values), order_values), key_budget): (((Vec<_>, Vec<_>), _), _) =
-            self.limits.key_memory.collect_keys(collect).await?;
+            rows.key_memory.collect_keys(collect).await?;
+        let row_count = keys.iter().map(|it| it.row_count() as u64).sum();
         let order = if_greater
             .zip(order_values)
             .map(|(name, values)| Arc::new(OrderColumn::new(name, values, &keys)));
         let shared_order = order.clone();
         let keys = run_blocking(move || {
-            let check =
-                |key: &Key, ignored, kept| check_repeat(&omitted_values, key, ignored, kept);
+            let check = |key: &Key, ignored, kept| match operation {
+                Operation::Update => check_repeat(&omitted_values, key, ignored, kept),
+                _ => Ok(()),
+            };
             KeySet::new(&keys, shared_order.as_deref(), check).map(Arc::new)
         });
         Ok(UpdateInput {
@@ -98,7 +101,8 @@ impl WriteTransaction<'_> {
             schema,
             keys: keys.await?,
             order,
-            _key_budget: key_budget,
+            row_count,
+            key_budget,
         })
     }
 

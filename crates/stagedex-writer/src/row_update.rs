@@ -19,12 +19,14 @@ use std::sync::Arc;
 use stagedex_core::{DeletionFile, FragmentId, Result, RowAddress};
 use stagedex_rows::Input;
 use stagedex_table::{
-    Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Outcome, RowUpdate,
+    Change, CommitRequest, CommitResponse, Fingerprint, Manifest, NewRows, Operation, Outcome,
+    RowUpdate,
 };
 
 use crate::deletion_files::{
     DeletionFiles, MatchedRows, RowOffsets, collect_stored_rows, compute_checksum, insert_row,
 };
+use crate::excluded_rows::RequestKeys;
 use crate::fragment_upload::UploadedRows;
 use crate::row_merge::UpdateInput;
 use crate::row_segments::{remove_segments, remove_text_segments};
@@ -36,8 +38,8 @@ const MAX_RESTART_BYTES: u64 = 1 << 20;
 
 enum Edit<'a> {
     Delete(&'a str),
-    Upsert(Arc<UpsertInput>),
-    /// With the column of `if_greater`.
+    /// With the column of `if_greater`, like `Update`.
+    Upsert(&'a Input, Option<&'a str>, Option<Arc<UpsertInput>>),
     Update(&'a Input, Option<&'a str>, Option<Box<UpdateInput>>),
 }
 
@@ -53,13 +55,14 @@ struct Effect {
     /// For an update, the stored row that each of `new_rows` was merged from.
     source_rows: Vec<RowAddress>,
     compared_rows: ComparedRows,
+    /// The keys of the rows that the edit leaves out of its input.
+    excluded_keys: Option<RequestKeys>,
     searches_keys: bool,
 }
 
 impl WriteTransaction<'_> {
     pub async fn commit_delete(&self, filter: &str, fingerprint: Fingerprint) -> Result<Outcome> {
-        self.commit_edit(Edit::Delete(filter), Effect::default(), fingerprint)
-            .await
+        self.commit_edit(Edit::Delete(filter), fingerprint).await
     }
 
     pub async fn commit_update(
@@ -69,7 +72,7 @@ impl WriteTransaction<'_> {
         fingerprint: Fingerprint,
     ) -> Result<Outcome> {
         let edit = Edit::Update(input, if_greater, None);
-        self.commit_edit(edit, Effect::default(), fingerprint).await
+        self.commit_edit(edit, fingerprint).await
     }
 
     pub async fn commit_upsert(
@@ -78,22 +81,12 @@ impl WriteTransaction<'_> {
         if_greater: Option<&str>,
         fingerprint: Fingerprint,
     ) -> Result<Outcome> {
-        let (upsert, rows) = self.upload_upsert(input, if_greater).await?;
-        let effect = Effect {
-            new_rows: Some(rows),
-            discarded_rows: upsert.repeated_rows.clone(),
-            ..Effect::default()
-        };
-        self.commit_edit(Edit::Upsert(Arc::new(upsert)), effect, fingerprint)
-            .await
+        let edit = Edit::Upsert(input, if_greater, None);
+        self.commit_edit(edit, fingerprint).await
     }
 
-    async fn commit_edit(
-        &self,
-        mut edit: Edit<'_>,
-        mut effect: Effect,
-        fingerprint: Fingerprint,
-    ) -> Result<Outcome> {
+    async fn commit_edit(&self, mut edit: Edit<'_>, fingerprint: Fingerprint) -> Result<Outcome> {
+        let mut effect = Effect::default();
         let mut manifest = self.load_base_manifest().await?;
         self.evaluate_edit(&mut edit, &mut effect, &manifest, 0)
             .await?;
@@ -166,8 +159,19 @@ impl WriteTransaction<'_> {
         edit: &mut Edit<'_>,
         effect: &mut Effect,
         manifest: &Arc<Manifest>,
-        first_id: FragmentId,
+        mut first_id: FragmentId,
     ) -> Result<()> {
+        if let Some(keys) = effect.excluded_keys.take() {
+            let (keys, applied_rows) = self.search_applied_rows(keys, manifest, first_id).await?;
+            if applied_rows.is_empty() {
+                effect.excluded_keys = Some(keys);
+            } else {
+                first_id = 0;
+                if let Edit::Upsert(_, _, upsert) = edit {
+                    *upsert = None;
+                }
+            }
+        }
         if first_id == 0 {
             effect.matches = MatchedRows::default();
         }
@@ -177,9 +181,24 @@ impl WriteTransaction<'_> {
                 (rows, effect.searches_keys) = self.search_filter(manifest, first_id, text).await?;
                 rows
             }
-            Edit::Upsert(upsert) => {
-                let upsert = upsert.clone();
-                effect.searches_keys = true;
+            Edit::Upsert(input, if_greater, upsert) => {
+                let upsert = match upsert {
+                    Some(upsert) => upsert.clone(),
+                    None => {
+                        let (selected, excluded_keys) = self
+                            .select_rows(Operation::Upsert, input, *if_greater, manifest)
+                            .await?;
+                        let (uploaded, rows) = self.upload_upsert(&selected, *if_greater).await?;
+                        *effect = Effect {
+                            new_rows: Some(rows),
+                            discarded_rows: uploaded.repeated_rows.clone(),
+                            excluded_keys,
+                            searches_keys: true,
+                            ..Effect::default()
+                        };
+                        upsert.insert(Arc::new(uploaded)).clone()
+                    }
+                };
                 if upsert.order.is_some() {
                     self.compare_upsert(upsert, effect, manifest, first_id)
                         .await?
@@ -198,11 +217,12 @@ impl WriteTransaction<'_> {
                             searches_keys: true,
                             ..Effect::default()
                         };
-                        update.insert(
-                            self.read_update_keys(input, *if_greater, &manifest.schema)
-                                .await?
-                                .into(),
-                        )
+                        let selected;
+                        (selected, effect.excluded_keys) = self
+                            .select_rows(Operation::Update, input, *if_greater, manifest)
+                            .await?;
+                        let keys = self.read_keys(Operation::Update, &selected, *if_greater);
+                        update.insert(keys.await?.into())
                     }
                 };
                 let (keys, order, schema) = (
@@ -313,7 +333,7 @@ impl WriteTransaction<'_> {
             deletions,
             derived_files: Vec::new(),
             row_count: match edit {
-                Edit::Upsert(_) => {
+                Edit::Upsert(..) => {
                     let fragments = effect.new_rows.iter().flat_map(|rows| &rows.fragments);
                     let row_count: u64 = fragments.map(|it| u64::from(it.row_count)).sum();
                     row_count

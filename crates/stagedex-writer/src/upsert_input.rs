@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use stagedex_core::{Result, Schema};
-use stagedex_rows::Input;
 use stagedex_table::NewRows;
 
 use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row, insert_row};
+use crate::excluded_rows::SelectedRows;
 use crate::fragment_upload::UploadedRows;
 use crate::key_budget::KeyBudget;
 use crate::key_set::{KeyMatch, KeySet};
@@ -38,10 +38,10 @@ pub(crate) struct ComparedRows {
 impl WriteTransaction<'_> {
     pub async fn upload_upsert(
         &self,
-        input: &Input,
+        selected: &SelectedRows,
         if_greater: Option<&str>,
     ) -> Result<(UpsertInput, NewRows)> {
-        let schema = self.choose_schema(input).await?;
+        let (input, schema) = (&selected.input, selected.schema.clone());
         let upload = |budget: KeyBudget| {
             let order_values = self.read_order_values(input, &schema, if_greater, budget.clone());
             try_join(
@@ -50,7 +50,7 @@ impl WriteTransaction<'_> {
             )
         };
         let ((uploaded, order_values), key_budget) =
-            self.limits.key_memory.collect_keys(upload).await?;
+            selected.key_memory.collect_keys(upload).await?;
         let UploadedRows {
             rows,
             keys,

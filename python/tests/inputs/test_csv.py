@@ -240,6 +240,8 @@ def test_json_takes_any_17_digits_of_a_float(table, write_csv):
         (["NaN"], "NaN"),
         (["1,5", "2,5"], "1,5"),
         (["3.1", "3.9", "3.10"], "3.10"),
+        (["3.9", "3.10", "3.11"], "3.10"),
+        (["1.20", "2", "1.3"], "1.20"),
         *((["2024-01-31", "2024-02-01", odd], odd) for odd in ["3/4/2024", "N/A", "soon", "45322"]),
         (["2024-01-31 12:00:00", "2024-02-01 12:00:00", "2024-02-30x"], "2024-02-30x"),
         *(([date], date) for date in ["31.01.2024", "1/31/24 9:30", "4-Mar-24", "Mar 4, 2024"]),
@@ -267,6 +269,7 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
         (["NaN", "100", "-inf"], [float("nan"), 100.0, float("-inf")]),
         ([" 100", " 9"], [100, 9]),
         (["19.90", "5", "5.00", "4.5"], [19.9, 5.0, 5.0, 4.5]),
+        (["19.90", "5", "4.25"], [19.9, 5.0, 4.25]),
         *(
             (fields, fields)
             for fields in [
@@ -327,6 +330,33 @@ def test_quoted_empty_field_is_an_empty_string_in_a_string_column(table, write_c
     write_csv('id,title,price,note\n1,"a,""",1,b\n2,"","",\n3,,,""\n')
     rows = [list(row.values()) for row in read_rows(table)]
     assert rows[1:] == [[2, "", None, None], [3, None, None, ""]]
+
+
+@pytest.mark.parametrize("has_schema", [False, True])
+@pytest.mark.parametrize("later_text", ["text", "2024-01-31"])
+def test_quoted_empty_field_is_kept_before_any_other_text(table, write_csv, has_schema, later_text):
+    if has_schema:
+        table.add([{"id": 0, "note": None}])
+    write_csv('id,note\n1,""\n2,\n')
+    write_csv(f'id,note\n3,{later_text}\n4,""\n')
+    notes = [row["note"] for row in read_rows(table)]
+    assert notes[has_schema:] == ["", None, later_text, ""]
+
+
+def test_numbers_after_empty_strings_do_not_become_text(table, write_csv, read_refusal):
+    write_csv('id,value\n1,""\n')
+    assert 'found "5", but the column has held empty strings' in read_refusal("id,value\n2,5\n")
+    write_csv('id,value\n2,2024-01-31\n3,""\n')
+    assert 'found "soon", but the column has held dates' in read_refusal("id,value\n4,soon\n")
+    write_csv('id,value\n4,2024-01-31 12:00:00\n5,""\n')
+    are_null = [row["value"] is None for row in read_rows(table)]
+    assert are_null == [True, False, True, False, True]
+
+
+def test_writer_that_quotes_every_field_leaves_a_column_of_nulls_untyped(table, write_csv):
+    write_csv('"id","price"\n"1",""\n')
+    write_csv('"id","price"\n"2","5"\n')
+    assert [row["price"] for row in read_rows(table)] == [None, 5]
 
 
 @pytest.mark.parametrize("content", ["2,hat,5\n", '{"id": 2}\n', "id,title,price2,hat,5"])

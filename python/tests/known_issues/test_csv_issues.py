@@ -5,14 +5,12 @@ import subprocess
 from . import mark_known_issue
 
 
-@mark_known_issue(
-    'L107: "" is null in a column that has had no text', strict=True, raises=AssertionError
-)
-def test_csv_column_of_only_empty_strings_keeps_them(cluster, table, tmp_path):
-    (tmp_path / "rows.csv").write_text('id,note\n1,""\n2,\n')
+@mark_known_issue("L107: numbers of one scale look like prices", strict=True)
+def test_csv_releases_of_one_scale_stay_text(cluster, table, tmp_path):
+    (tmp_path / "rows.csv").write_text("id,release\n1,3.10\n2,3.11\n")
     cluster.run_command("append", table.name, tmp_path / "rows.csv")
-    rows = table.search().select("note").consistency("strong").to_list()
-    assert [row["note"] for row in rows] == ["", None]
+    rows = table.search().select("release").consistency("strong").to_list()
+    assert [row["release"] for row in rows] == ["3.10", "3.11"]
 
 
 @mark_known_issue(

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use arrow_array::RecordBatch;
+use arrow_array::{BooleanArray, RecordBatch};
+use arrow_select::filter::filter_record_batch;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, ErrorKind, Result};
 
+use super::descriptor::Input;
 use super::omissions::{self, Omissions};
 
 pub(super) const MAX_BATCH_BYTES: u64 = 8 << 20;
@@ -59,6 +61,30 @@ impl From<RecordBatch> for RawBatch {
 }
 
 pub(super) type RawBatches = Box<dyn Iterator<Item = Result<RawBatch>>>;
+
+/// Removes the excluded rows of `input`, which is Parquet or Arrow, from its `batches`. Those start at
+/// `first_row`.
+pub(super) fn exclude_rows(batches: RawBatches, input: &Input, mut first_row: u64) -> RawBatches {
+    let excluded_rows = input.excluded_rows.clone();
+    if excluded_rows.is_empty() {
+        return batches;
+    }
+    Box::new(batches.map(move |batch| {
+        let mut batch = batch?;
+        let indexes = first_row..first_row + batch.rows.num_rows() as u64;
+        first_row = indexes.end;
+        let are_kept = Vec::from_iter(indexes.map(|index| !excluded_rows.contains(index)));
+        for is_omitted in batch.omissions.values_mut() {
+            let bits = is_omitted.iter().zip(&are_kept);
+            *is_omitted = bits
+                .filter_map(|(bit, is_kept)| is_kept.then_some(bit))
+                .collect();
+        }
+        batch.rows = filter_record_batch(&batch.rows, &BooleanArray::from(are_kept))
+            .map_err(Error::invalid_input)?;
+        Ok(batch)
+    }))
+}
 
 pub(super) fn check_row_size(bytes: u64) -> Result<()> {
     if bytes > MAX_ROW_BYTES {

@@ -28,6 +28,9 @@ pub(super) enum FieldKind {
     Text,
     /// Like `Text`, but `""` is an empty string. Other columns cannot hold one, so there it is null.
     TextOrEmpty,
+    /// For a column that may still get another type. It is `Text` in a record that has only quoted
+    /// fields, like its header, since such a writer spells null as `""` too. Otherwise `TextOrEmpty`.
+    UntypedText,
     Integer,
     Number,
     Boolean,
@@ -40,10 +43,10 @@ impl FieldKind {
         let Ok((_, column)) = schema.find_column(name) else {
             return Self::Text;
         };
-        // An empty string would keep an untyped column from becoming a number.
-        let is_string = column.column_type == ColumnType::Text && !column.is_untyped();
+        let is_string = column.column_type == ColumnType::Text && name != schema.key;
         match get_arrow_type(&column.column_type) {
-            _ if is_string && name != schema.key => Self::TextOrEmpty,
+            _ if is_string && !column.is_untyped() => Self::TextOrEmpty,
+            _ if is_string && column.widening_limits.has_date_text => Self::UntypedText,
             Ok(DataType::BinaryView) => Self::TextOrEmpty,
             Ok(DataType::Boolean) => Self::Boolean,
             Ok(data_type) if data_type.is_integer() => Self::Integer,
@@ -140,7 +143,7 @@ pub(super) fn open_records(
     input: &Input,
     max_row_count: usize,
 ) -> Result<(LineChunkReader, SchemaRef)> {
-    let mut reader = LineChunkReader::new(&input.source, max_row_count)?;
+    let mut reader = LineChunkReader::new(input, max_row_count)?;
     let Some((header, field_count)) = reader.read_csv_header()? else {
         return Ok((reader, create_text_schema(std::iter::empty())));
     };
@@ -201,7 +204,7 @@ impl JsonLineReader {
     ) -> Result<Self> {
         if input.format != InputFormat::Csv {
             return Ok(Self {
-                chunks: LineChunkReader::new(&input.source, max_chunk_row_count)?,
+                chunks: LineChunkReader::new(input, max_chunk_row_count)?,
                 csv_columns: None,
             });
         }
@@ -248,7 +251,10 @@ impl JsonLineReader {
         let Some((schema, kinds)) = &self.csv_columns else {
             return Ok(chunks);
         };
-        let rewritten = map_chunks(&chunks, |chunk| rewrite_chunk(chunk, schema, kinds));
+        let has_quoted_header = self.chunks.has_quoted_header();
+        let rewritten = map_chunks(&chunks, |chunk| {
+            rewrite_chunk(chunk, schema, kinds, has_quoted_header)
+        });
         rewritten.into_iter().collect()
     }
 }
@@ -269,7 +275,12 @@ fn check_first_header(header: &SchemaRef, key: &str, is_unterminated: bool) -> R
     Ok(())
 }
 
-fn rewrite_chunk(chunk: &LineChunk, schema: &SchemaRef, kinds: &[FieldKind]) -> Result<LineChunk> {
+fn rewrite_chunk(
+    chunk: &LineChunk,
+    schema: &SchemaRef,
+    kinds: &[FieldKind],
+    has_quoted_header: bool,
+) -> Result<LineChunk> {
     let rows = decode_rows(chunk, schema)?;
     let columns = Vec::from_iter(rows.columns().iter().map(|it| it.as_string_view()));
     let (mut text, mut lines) = (Vec::with_capacity(2 * chunk.text.len()), Vec::new());
@@ -285,6 +296,12 @@ fn rewrite_chunk(chunk: &LineChunk, schema: &SchemaRef, kinds: &[FieldKind]) -> 
             text.push(b':');
             match column.value(row) {
                 "" if kind == FieldKind::TextOrEmpty && are_quoted[index] => text.extend(b"\"\""),
+                "" if kind == FieldKind::UntypedText
+                    && are_quoted[index]
+                    && !(has_quoted_header && are_quoted.iter().all(|&it| it)) =>
+                {
+                    text.extend(b"\"\"")
+                }
                 "" => text.extend(b"null"),
                 value => kind.write_field(value, &mut text),
             }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
 use regex::Regex;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Column, Error, Result};
 
 use super::csv::{FieldKind, decode_rows, is_json, open_records};
 use super::descriptor::Input;
@@ -166,8 +166,11 @@ struct ColumnSummary {
     first_fields: [Option<Field>; CLASS_COUNT],
     /// The fewest digits after the point of any number that has some.
     min_scale: Option<usize>,
-    /// The most digits after the point of any number that ends in a zero there.
-    max_padded_scale: usize,
+    /// Of the numbers that end in a zero after the point, the first with the most digits there, and
+    /// their count.
+    longest_padded: Option<(usize, Field)>,
+    /// Whether a number cannot be that of a release, like `-1.5`, `2.05` or `1e-3`.
+    excludes_releases: bool,
 }
 
 impl ColumnSummary {
@@ -176,23 +179,49 @@ impl ColumnSummary {
         self.counts[class as usize] += 1;
         self.first_fields[class as usize]
             .get_or_insert_with(|| Field::new(chunk, index, class, text));
-        if class == FieldClass::Float
-            && let Some(fraction) = get_fraction(text)
-        {
+        if class != FieldClass::Float {
+            return;
+        }
+        let fraction = get_fraction(text);
+        self.excludes_releases |= !text.starts_with(|it: char| it.is_ascii_digit())
+            || fraction.is_none_or(|it| it.len() > 1 && it.starts_with('0'));
+        if let Some(fraction) = fraction {
             self.min_scale = self.min_scale.into_iter().chain([fraction.len()]).min();
-            if fraction.ends_with('0') {
-                self.max_padded_scale = self.max_padded_scale.max(fraction.len());
+            if fraction.ends_with('0') && fraction.len() > self.get_max_padded_scale() {
+                self.longest_padded = Some((fraction.len(), Field::new(chunk, index, class, text)));
             }
         }
     }
 
+    fn get_max_padded_scale(&self) -> usize {
+        self.longest_padded.as_ref().map_or(0, |(scale, _)| *scale)
+    }
+
+    /// Fails for `3.10` beside `3.9`. A program pads all numbers of a column to one scale, or none.
+    fn check_releases(&self, name: &str) -> Result<()> {
+        match (&self.longest_padded, self.min_scale) {
+            (Some((scale, field)), Some(min_scale))
+                if *scale > min_scale && !self.excludes_releases =>
+            {
+                let cause = "which would lose its last zero, although other fields have fewer \
+                    decimals, as the numbers of releases do; give all the same number of decimals, or \
+                    declare a type such as Float64";
+                Err(field.create_error(name, cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn merge_summary(&mut self, later: Self) {
+        if later.get_max_padded_scale() > self.get_max_padded_scale() {
+            self.longest_padded = later.longest_padded;
+        }
         for (index, field) in later.first_fields.into_iter().enumerate() {
             self.counts[index] += later.counts[index];
             self.first_fields[index] = self.first_fields[index].take().or(field);
         }
         self.min_scale = self.min_scale.into_iter().chain(later.min_scale).min();
-        self.max_padded_scale = self.max_padded_scale.max(later.max_padded_scale);
+        self.excludes_releases |= later.excludes_releases;
     }
 
     fn count_fields(&self, classes: &[FieldClass]) -> u64 {
@@ -223,6 +252,9 @@ impl ColumnSummary {
 
     fn choose_kind(&self, name: &str, is_key: bool) -> Result<FieldKind> {
         use FieldClass::*;
+        if self.count_all_fields() == 0 && !is_key {
+            return Ok(FieldKind::UntypedText);
+        }
         for (class, kind) in [(Boolean, FieldKind::Boolean), (Nested, FieldKind::Nested)] {
             if self.count_fields(&[class]) == self.count_all_fields().max(1) {
                 return Ok(kind);
@@ -360,19 +392,32 @@ pub(super) fn infer_kinds(
         let kind = summary.choose_kind(name, is_key)?;
         let has_integer_keys = is_key && summary.count_fields(&[FieldClass::Integer]) > 0;
         let min_scale = summary.min_scale.filter(|_| !has_integer_keys);
-        if kind == FieldKind::Number && summary.max_padded_scale > min_scale.unwrap_or(0) {
+        if kind == FieldKind::Number && summary.get_max_padded_scale() > min_scale.unwrap_or(0) {
             check_spellings(input, index, is_key)?;
+            summary.check_releases(name)?;
         }
         Ok(kind)
     };
     columns.iter().zip(summaries).map(infer_kind).collect()
 }
 
-/// Fails if a field of the column `name`, which has held only dates or empty strings, is no date.
-pub(super) fn check_later_dates(input: &Input, name: &str) -> Result<()> {
-    let (_, schema) = open_records(input, 1)?;
+/// Fails if the fields of `column`, which has held only dates or empty strings, must not make it text:
+/// after dates any other field, and after empty strings alone numbers, booleans or arrays.
+pub(super) fn check_later_text(input: &Input, column: &Column) -> Result<()> {
+    let (name, (_, schema)) = (&column.name, open_records(input, 1)?);
     let indexes = Vec::from_iter(schema.index_of(name));
-    let reason = "the column has held only dates or empty strings";
-    let summaries = summarize_columns(input, &indexes)?;
-    (summaries.iter()).try_for_each(|summary| summary.check_dates(name, reason))
+    let Some(summary) = summarize_columns(input, &indexes)?.pop() else {
+        return Ok(());
+    };
+    if column.widening_limits.has_dates() {
+        return summary.check_dates(name, "the column has held dates");
+    }
+    let kind = summary.choose_kind(name, false)?;
+    match summary.find_first_except(&[]) {
+        Some(field) if kind != FieldKind::Text => {
+            let cause = "but the column has held empty strings, which only text and times hold";
+            Err(field.create_error(name, cause))
+        }
+        _ => Ok(()),
+    }
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use arrow_array::RecordBatch;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 
-use super::batches::InputPart;
+use super::batches::{InputPart, exclude_rows};
 use super::descriptor::Input;
 use super::format::InputFormat;
 use super::inferred_columns::{align_inferred_columns, align_typed_columns};
@@ -99,10 +99,10 @@ impl Input {
         let earlier = schema.clone();
         widen_columns::<UntypedSurvey>(self, &mut schema)?;
         for (before, after) in earlier.columns.iter().zip(&schema.columns) {
-            let had_dates = before.is_untyped() && before.widening_limits.has_date_text;
+            let had_text = before.is_untyped() && before.widening_limits.has_date_text;
             let is_text = after.column_type == ColumnType::Text && !after.can_widen;
-            if self.format == InputFormat::Csv && had_dates && is_text {
-                csv_inference::check_later_dates(self, &before.name)?;
+            if self.format == InputFormat::Csv && had_text && is_text {
+                csv_inference::check_later_text(self, before)?;
             }
         }
         schema_checks::check_widened_schema(&earlier, &schema)?;
@@ -187,12 +187,16 @@ impl Input {
                     json_lines::read_batches(self, schema)?
                 }
                 InputFormat::ArrowStream => {
-                    align_inferred_columns(ipc::read_batches(&self.source), schema)
+                    let batches = exclude_rows(ipc::read_batches(&self.source), self, 0);
+                    align_inferred_columns(batches, schema)
                 }
-                InputFormat::Parquet => ParquetFile::open(self)?.read_batches(Selection {
-                    part: Some(part),
-                    ..Selection::default()
-                })?,
+                InputFormat::Parquet => {
+                    let batches = ParquetFile::open(self)?.read_batches(Selection {
+                        part: Some(part),
+                        ..Selection::default()
+                    })?;
+                    exclude_rows(batches, self, part.first_row)
+                }
             };
             batches = align_typed_columns(batches, schema);
             if missing_columns == MissingColumns::Allow {

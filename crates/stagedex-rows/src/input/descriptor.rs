@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roaring::RoaringTreemap;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 
 use super::embeddings;
@@ -26,6 +27,8 @@ pub struct Input {
     /// Untyped columns that another input of the same append gives the type `string`.
     pub(super) string_column_names: Box<[String]>,
     pub(super) view: Option<Arc<TableView>>,
+    /// The indexes of the rows that surveys and reads leave out.
+    pub(super) excluded_rows: Arc<RoaringTreemap>,
     pub(super) format: InputFormat,
     pub(super) source: Source,
     pub(super) fingerprint: u128,
@@ -42,6 +45,7 @@ impl Input {
             column_names: Box::default(),
             string_column_names: Box::default(),
             view: None,
+            excluded_rows: Arc::default(),
             format,
             source,
             fingerprint,
@@ -112,6 +116,16 @@ impl Input {
         Self {
             view: Some(Arc::new(view)),
             ..self.without_partitions()
+        }
+    }
+
+    /// Returns this input without the rows at `row_indexes`, for a table that has a schema.
+    #[must_use]
+    pub fn without_rows(&self, row_indexes: RoaringTreemap) -> Self {
+        assert!(self.view.is_none(), "a view has its own deleted rows");
+        Self {
+            excluded_rows: Arc::new(row_indexes),
+            ..self.clone()
         }
     }
 

@@ -2,14 +2,16 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use roaring::RoaringTreemap;
 use stagedex_core::{Error, ErrorKind, Result};
 
-use super::csv_records::RecordScanner;
+use super::csv_records::{RecordScanner, find_quoted_fields};
+use super::descriptor::Input;
 use super::expansion::TOTAL_LIMIT;
 use super::source::Source;
 use super::utf16::Utf16Checker;
@@ -79,6 +81,7 @@ struct CsvLayout {
     field_count: usize,
     /// What the names add to each record in JSON.
     name_bytes: usize,
+    has_quoted_header: bool,
 }
 
 pub(super) struct LineChunkReader {
@@ -86,6 +89,9 @@ pub(super) struct LineChunkReader {
     max_chunk_row_count: usize,
     line_count: u64,
     row_count: u64,
+    excluded_rows: Arc<RoaringTreemap>,
+    /// The excluded rows that were read, which `row_count` omits.
+    excluded_count: u64,
     stored_bytes: u64,
     text_bytes: u64,
     has_unterminated_line: bool,
@@ -94,12 +100,15 @@ pub(super) struct LineChunkReader {
 }
 
 impl LineChunkReader {
-    pub fn new(source: &Source, max_chunk_row_count: usize) -> Result<Self> {
+    pub fn new(input: &Input, max_chunk_row_count: usize) -> Result<Self> {
+        let source = &input.source;
         Ok(Self {
             text: open_text(source).map_err(report_read_error)?,
             max_chunk_row_count,
             line_count: 0,
             row_count: 0,
+            excluded_rows: input.excluded_rows.clone(),
+            excluded_count: 0,
             stored_bytes: source.len(),
             text_bytes: 0,
             has_unterminated_line: false,
@@ -114,6 +123,11 @@ impl LineChunkReader {
         self.row_count = 0;
         let field_count = self.csv_layout.map_or(0, |layout| layout.field_count);
         Ok((field_count > 0).then_some((header, field_count)))
+    }
+
+    /// Whether every name in the header of CSV is in quotation marks.
+    pub fn has_quoted_header(&self) -> bool {
+        self.csv_layout.is_some_and(|it| it.has_quoted_header)
     }
 
     /// Whether the last line that was read has no line break.
@@ -185,6 +199,7 @@ impl LineChunkReader {
             self.csv_layout = Some(CsvLayout {
                 field_count,
                 name_bytes: text.len() - start + field_count * r#""":null"#.len(),
+                has_quoted_header: !find_quoted_fields(&text[start..]).contains(&false),
             });
         } else if field_count != layout.field_count {
             return Err(Error::invalid_input(format!(
@@ -213,9 +228,16 @@ impl LineChunkReader {
                 continue;
             }
             let line_number = self.line_count;
+            let is_header = self.csv_layout.is_some_and(|it| it.field_count == 0);
             if let Some(layout) = self.csv_layout {
                 self.complete_record(&mut text, start, layout)
                     .map_err(|error| error.with_context(format!("line {line_number}")))?;
+            }
+            let row_index = first_row + self.excluded_count + lines.len() as u64;
+            if !is_header && self.excluded_rows.contains(row_index) {
+                self.excluded_count += 1;
+                text.truncate(start);
+                continue;
             }
             lines.push((line_number, start..text.len()));
         }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use stagedex_core::{Column, Error, Result, Schema, WideningLimits};
 use stagedex_index::get_arrow_type;
 
-use super::batches::RawBatches;
+use super::batches::{RawBatches, exclude_rows};
 use super::csv::{FieldKind, JsonLineReader};
 use super::descriptor::Input;
 use super::format::InputFormat;
@@ -66,11 +66,13 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
         // The fields of CSV decide the kind of a column that has no values yet.
         let get_kind = |name: &str| {
             let is_surveyed = columns.iter().any(|column| column.name == name);
-            let is_undecided = is_surveyed
-                && schema.find_column(name).is_ok_and(|(_, column)| {
-                    column.is_untyped() && column.widening_limits == WideningLimits::default()
-                });
-            (!is_undecided).then(|| FieldKind::from_schema(schema, name))
+            let column = schema.find_column(name).ok().filter(|_| is_surveyed);
+            match column.filter(|(_, column)| column.is_untyped()) {
+                Some((_, column)) if column.widening_limits == WideningLimits::default() => None,
+                // The column allows empty strings already, and beside timestamps they are null.
+                Some((_, column)) if column.widening_limits.has_date_text => Some(FieldKind::Text),
+                _ => Some(FieldKind::from_schema(schema, name)),
+            }
         };
         visit_json_values(input, get_kind, &columns, |index, value| {
             surveys[index].add_json_value(value);
@@ -176,13 +178,14 @@ pub(super) fn list_json_names(input: &Input) -> Result<BTreeSet<String>> {
 
 /// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.
 fn read_columns(input: &Input, names: &[String]) -> Result<RawBatches> {
-    if input.format == InputFormat::Parquet {
-        return ParquetFile::open(input)?.read_batches(Selection {
+    let batches = match input.format {
+        InputFormat::Parquet => ParquetFile::open(input)?.read_batches(Selection {
             column_names: Some(names),
             ..Selection::default()
-        });
-    }
-    Ok(ipc::read_batches(&input.source))
+        })?,
+        _ => ipc::read_batches(&input.source),
+    };
+    Ok(exclude_rows(batches, input, 0))
 }
 
 /// Calls `visit` with an index into `columns` and each array of that column that has a value.

@@ -28,6 +28,7 @@ pub(super) struct UntypedSurvey {
     column_name: String,
     stored_limits: WideningLimits,
     has_text: bool,
+    has_date: bool,
     exceeds_nanosecond_range: bool,
     json_type: JsonType,
     json_field_count: usize,
@@ -46,8 +47,10 @@ impl ColumnSurvey for UntypedSurvey {
 
     /// Any kind of value that the column has not held.
     fn get_value_pattern(&self) -> &'static str {
-        if self.stored_limits.has_date_text {
+        if self.stored_limits.has_dates() {
             NON_DATE_PATTERN
+        } else if self.stored_limits.has_date_text {
+            r#"[^n"\s]|"[^"]"#
         } else if self.stored_limits.has_empty_list {
             r"\[[^\]]"
         } else {
@@ -65,6 +68,7 @@ impl ColumnSurvey for UntypedSurvey {
             }
             (Ok(()), Value::String(text)) if self.json_type.is_untyped() => {
                 self.has_text = true;
+                self.has_date |= !text.is_empty();
                 self.exceeds_nanosecond_range |= exceeds_nanosecond_range(text);
             }
             _ => {}
@@ -121,10 +125,12 @@ impl ColumnSurvey for UntypedSurvey {
         }
         let field = self.arrow_column.as_ref().map(|input| &*input.field);
         if field.map_or(self.json_type.is_untyped(), is_untyped) {
-            let limits = &mut column.widening_limits;
-            limits.has_date_text |= self.has_text;
-            limits.has_empty_list |= column_type != ColumnType::Text;
-            limits.exceeds_nanosecond_range |= self.exceeds_nanosecond_range;
+            column.widening_limits.merge_limits(WideningLimits {
+                has_date_text: self.has_text,
+                has_empty_list: column_type != ColumnType::Text,
+                exceeds_nanosecond_range: self.exceeds_nanosecond_range,
+                has_only_empty_text: !self.has_date,
+            });
         } else {
             column.can_widen = field.is_none_or(is_inferred) && has_wider_type(&column_type)?;
         }
