@@ -9,9 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stagedex_core::{
-    AlignedBuffer, BUFFER_ALIGNMENT, Error, ErrorKind, FileRef, RangeRequest, Result,
-};
+use stagedex_core::{AlignedBuffer, BUFFER_ALIGNMENT, Error, FileRef, RangeRequest, Result};
 use twox_hash::{XxHash3_64, XxHash3_128};
 
 use crate::disk::Disk;
@@ -23,7 +21,7 @@ const BLOCK_BYTES: usize = STORED_BLOCK_BYTES - CHECKSUM_BYTES;
 /// Bounds the copies that a download makes of its chunks.
 const MAX_WRITE_BYTES: usize = 256 << 10;
 
-type WriteChunk<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+pub(crate) type WriteChunk<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
 /// All ranges are relative to the start of the extent.
 pub(crate) struct DiskExtent {
@@ -77,23 +75,20 @@ impl DiskExtent {
     }
 
     /// Like [`Self::open`], for a copy that only speeds up a restart. It takes only spare room, and
-    /// stays while `object` is alive.
+    /// stays while `object` is alive. Returns `None` without room, or after any error.
     pub fn open_copy(
         disk: &Arc<Disk>,
         request: &RangeRequest<'_>,
         object: &Arc<()>,
         download: impl FnOnce(WriteChunk<'_>) -> Result<()>,
-    ) -> Result<Option<Self>> {
+    ) -> Option<Self> {
         let (key, length) = identify_extent(request);
         if !disk.has_spare_room(key, get_stored_offset(length)) {
-            return Ok(None);
+            return None;
         }
-        let extent = match Self::open(disk.clone(), request, download) {
-            Err(error) if error.kind == ErrorKind::Internal => return Ok(None),
-            result => result?,
-        };
+        let extent = Self::open(disk.clone(), request, download).ok()?;
         disk.link_object(key, Arc::downgrade(object));
-        Ok(Some(extent))
+        Some(extent)
     }
 
     /// Returns the content of `range` if the kernel has it in memory. Otherwise the kernel starts

@@ -14,7 +14,7 @@ use stagedex_core::{
 };
 
 use crate::disk::Disk;
-use crate::disk_extent::DiskExtent;
+use crate::disk_extent::{DiskExtent, WriteChunk};
 use crate::extents::{ExtentMap, LoadedContent, MAX_REQUEST_BYTES};
 use crate::memory::{Entry, Memory};
 use crate::objects::{ObjectMap, PendingObject};
@@ -67,7 +67,8 @@ impl Shared {
         Ok(buffers)
     }
 
-    /// Reads a whole file or a large range for `object`, through a local copy.
+    /// Reads a whole file or a large range for `object`, from its local copy if that exists. Otherwise
+    /// the download also writes the copy.
     pub fn read_for_object(
         &self,
         request: &RangeRequest<'_>,
@@ -75,15 +76,28 @@ impl Shared {
         cancellation: &Cancellation,
     ) -> Result<Bytes> {
         let aligned = &(request.0, align_range(&request.1));
-        let open_copy = |disk| {
-            DiskExtent::open_copy(disk, aligned, &object.token, |write| {
-                self.stream_range(aligned, None, cancellation, write)
-            })
-        };
-        let copy = self.disk.as_ref().map(open_copy).transpose()?.flatten();
-        let charge = self.memory.reserve_bytes(aligned.1.end - aligned.1.start);
+        let length = aligned.1.end - aligned.1.start;
+        let charge = self.memory.reserve_bytes(length);
         object.charges.lock().push(charge);
-        let content = self.read_into_memory(aligned, copy.as_ref(), cancellation)?;
+        let content = collect_chunks(length, |append| {
+            let mut download_result = None;
+            let open_copy = |disk| {
+                DiskExtent::open_copy(disk, aligned, &object.token, |write| {
+                    // A failure of the disk loses only the copy.
+                    let mut write_result = Ok(());
+                    let result = self.stream_range(aligned, None, cancellation, &mut |chunk| {
+                        if write_result.is_ok() {
+                            write_result = write(chunk);
+                        }
+                        append(chunk)
+                    });
+                    download_result.insert(result).clone().and(write_result)
+                })
+            };
+            let copy = self.disk.as_ref().and_then(open_copy);
+            download_result
+                .unwrap_or_else(|| self.stream_range(aligned, copy.as_ref(), cancellation, append))
+        })?;
         Ok(content.slice((request.1.start - aligned.1.start) as usize..))
     }
 
@@ -103,47 +117,6 @@ impl Shared {
         Ok(content.read_range(range))
     }
 
-    /// Reads an aligned range that will stay in memory.
-    fn read_into_memory(
-        &self,
-        request: &RangeRequest<'_>,
-        copy: Option<&DiskExtent>,
-        cancellation: &Cancellation,
-    ) -> Result<Bytes> {
-        let length = request.1.end - request.1.start;
-        memory::try_grow(length)?;
-        if length < HUGE_PAGE_BYTES {
-            let mut buffer = AlignedBuffer::with_capacity(length as usize);
-            self.stream_range(request, copy, cancellation, &mut |chunk| {
-                buffer.extend_from_slice(chunk);
-                Ok(())
-            })?;
-            return Ok(buffer.into_bytes());
-        }
-        // The kernel aligns a mapping to huge pages only if its length is a multiple of them.
-        let mut memory = MmapMut::map_anon(length.next_multiple_of(HUGE_PAGE_BYTES) as usize)
-            .map_err(|error| Error::unavailable(format!("cannot map {length} bytes: {error}")))?;
-        let _allocation = ExternalAllocation::new(length);
-        // A kernel without huge pages refuses the advice, which costs only speed.
-        #[cfg(target_os = "linux")]
-        {
-            let whole_page_bytes = (length - length % HUGE_PAGE_BYTES) as usize;
-            let _ = memory.advise(memmap2::Advice::NoHugePage);
-            let _ = memory.advise_range(memmap2::Advice::HugePage, 0, whole_page_bytes);
-        }
-        let mut offset = 0;
-        self.stream_range(request, copy, cancellation, &mut |chunk| {
-            memory[offset..][..chunk.len()].copy_from_slice(chunk);
-            offset += chunk.len();
-            Ok(())
-        })?;
-        Ok(Bytes::from_owner(Mapping {
-            memory,
-            _allocation,
-        })
-        .slice(..length as usize))
-    }
-
     pub fn load_extent(
         &self,
         request: &RangeRequest<'_>,
@@ -160,7 +133,9 @@ impl Shared {
             return Ok((LoadedContent::Disk(extent), 0));
         }
         let _charge = self.memory.reserve_bytes(length);
-        let content = self.read_into_memory(request, None, cancellation)?;
+        let content = collect_chunks(length, |append| {
+            self.stream_range(request, None, cancellation, append)
+        })?;
         Ok((LoadedContent::Memory(content), length))
     }
 
@@ -171,7 +146,7 @@ impl Shared {
         (file, range): &RangeRequest<'_>,
         copy: Option<&DiskExtent>,
         cancellation: &Cancellation,
-        visit: &mut dyn FnMut(&[u8]) -> Result<()>,
+        visit: WriteChunk<'_>,
     ) -> Result<()> {
         if let Some(extent) = self.extents.find_loaded(file, range)
             && let Some(LoadedContent::Memory(content)) = extent.entry.find_value()
@@ -225,6 +200,41 @@ impl Shared {
         self.extents.remove_evicted_entries();
         self.objects.remove_evicted_entries();
     }
+}
+
+/// Returns the `length` bytes that `read` passes to its argument, in a buffer that will stay in memory.
+fn collect_chunks(length: u64, read: impl FnOnce(WriteChunk<'_>) -> Result<()>) -> Result<Bytes> {
+    memory::try_grow(length)?;
+    if length < HUGE_PAGE_BYTES {
+        let mut buffer = AlignedBuffer::with_capacity(length as usize);
+        read(&mut |chunk| {
+            buffer.extend_from_slice(chunk);
+            Ok(())
+        })?;
+        return Ok(buffer.into_bytes());
+    }
+    // The kernel aligns a mapping to huge pages only if its length is a multiple of them.
+    let mut memory = MmapMut::map_anon(length.next_multiple_of(HUGE_PAGE_BYTES) as usize)
+        .map_err(|error| Error::unavailable(format!("cannot map {length} bytes: {error}")))?;
+    let _allocation = ExternalAllocation::new(length);
+    // A kernel without huge pages refuses the advice, which costs only speed.
+    #[cfg(target_os = "linux")]
+    {
+        let whole_page_bytes = (length - length % HUGE_PAGE_BYTES) as usize;
+        let _ = memory.advise(memmap2::Advice::NoHugePage);
+        let _ = memory.advise_range(memmap2::Advice::HugePage, 0, whole_page_bytes);
+    }
+    let mut offset = 0;
+    read(&mut |chunk| {
+        memory[offset..][..chunk.len()].copy_from_slice(chunk);
+        offset += chunk.len();
+        Ok(())
+    })?;
+    Ok(Bytes::from_owner(Mapping {
+        memory,
+        _allocation,
+    })
+    .slice(..length as usize))
 }
 
 /// Extends `range` so that an aligned buffer with its content keeps the promise of [`FileSource`].

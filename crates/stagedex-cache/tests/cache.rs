@@ -397,3 +397,51 @@ fn prefetch_reads_the_store_but_not_the_local_disk() {
     assert!(is_cached(&cache, &files[1]));
     assert_eq!(cache.get_statistics().disk_read_bytes, 0);
 }
+
+#[test]
+fn object_is_downloaded_once_if_its_copy_cannot_be_written() {
+    let store = Arc::new(CountingStore::default());
+    let file = store.add_file("a", 3 << 20);
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("cache");
+    let cache = store.open_cache(1 << 30, Some((&directory, 1 << 30)));
+    std::fs::remove_dir_all(&directory).unwrap();
+    let create = &mut |files: &dyn FileSource| {
+        assert!(files.read_file(&file) == store.files.read_file(&file));
+        Ok((Arc::new(()) as Object, 0))
+    };
+    drop(
+        cache
+            .pin_object(1, &Cancellation::default(), create)
+            .unwrap(),
+    );
+    assert_eq!(store.take_request_count(), 1);
+}
+
+#[test]
+fn interrupted_download_of_an_object_fails_and_leaves_no_usable_copy() {
+    let store = Arc::new(CountingStore::default());
+    let file = store.add_file("a", 3 << 20);
+    let directory = tempfile::tempdir().unwrap();
+    let cache = store.open_cache(1 << 30, Some((directory.path(), 1 << 30)));
+    cache.limit_load_steps(1 << 20);
+    let create = &mut |files: &dyn FileSource| {
+        assert!(files.read_file(&file)? == store.files.read_file(&file)?);
+        Ok((Arc::new(()) as Object, 0))
+    };
+    let counted_store = store.clone();
+    let fail_third_step =
+        Cancellation::new(move || match counted_store.request_count.load(Relaxed) {
+            ..2 => Ok(()),
+            _ => Err(Error::internal("injected failure")),
+        });
+    let error = cache.pin_object(1, &fail_third_step, create).err().unwrap();
+    assert_eq!(error.kind, ErrorKind::Internal);
+    assert_eq!(store.take_request_count(), 2);
+    drop(
+        cache
+            .pin_object(1, &Cancellation::default(), create)
+            .unwrap(),
+    );
+    assert_eq!(store.take_request_count(), 3);
+}
