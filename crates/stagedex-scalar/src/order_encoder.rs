@@ -43,6 +43,11 @@ impl OrderEncoder {
                 None => i128::MAX,
             },
         };
+        self.encode_number(number)
+    }
+
+    #[inline(always)]
+    pub fn encode_number(&self, number: i128) -> u64 {
         number.saturating_sub(self.min).clamp(0, u64::MAX.into()) as u64
     }
 }

@@ -1,18 +1,23 @@
 //! Maps a column's values to ascending buckets with similar numbers of rows, and to sub-buckets that
 //! divide the range of a bucket evenly. A code is the pair of both.
 
+use arrow_array::ArrayRef;
+use stagedex_core::Result;
+
 use crate::order_encoder::OrderEncoder;
-use crate::value::{Value, ValueSet};
+use crate::value::{Value, ValueSet, visit_values};
 
 /// The buckets of values are below this one.
 pub(super) const NULL_BUCKET: u8 = 254;
 pub(super) const UNKNOWN_BUCKET: u8 = 255;
+/// The searches of this many numbers are interleaved, since each is a chain of dependent loads.
+const LANE_COUNT: usize = 8;
 
 pub(super) struct ValueEncoder {
     /// The smallest value of each bucket but the first.
     boundaries: Vec<Value<'static>>,
-    /// The same for a column of numbers. A search among these has no unpredictable branch.
-    numbers: Vec<i128>,
+    /// The same for a column of numbers, padded with `i128::MAX`. A search among these has no branch.
+    numbers: Box<[i128; 256]>,
     scales: Vec<BucketScale>,
 }
 
@@ -37,7 +42,12 @@ impl BucketScale {
 
     #[inline]
     fn find_sub_bucket(&self, value: &Value<'_>) -> u8 {
-        (self.encoder.encode_value(value) >> self.shift).min(self.last_sub_bucket.into()) as u8
+        self.scale_distance(self.encoder.encode_value(value))
+    }
+
+    #[inline(always)]
+    fn scale_distance(&self, distance: u64) -> u8 {
+        (distance >> self.shift).min(self.last_sub_bucket.into()) as u8
     }
 }
 
@@ -45,9 +55,9 @@ impl ValueEncoder {
     pub fn from_samples(mut samples: Vec<Value<'static>>) -> Self {
         samples.sort_unstable();
         let boundaries = choose_boundaries(&samples);
-        let numbers = boundaries.iter().filter_map(|value| match value {
-            &Value::Number(number) => Some(number),
-            Value::Text(_) => None,
+        let numbers = std::array::from_fn(|index| match boundaries.get(index) {
+            Some(&Value::Number(number)) => number,
+            _ => i128::MAX,
         });
         let [min, max] = [samples.first(), samples.last()].map(|it| it.unwrap_or(&Value::MIN));
         let bounds = [min]
@@ -55,7 +65,7 @@ impl ValueEncoder {
             .chain(&boundaries)
             .zip(boundaries.iter().chain([max]));
         Self {
-            numbers: numbers.collect(),
+            numbers: Box::new(numbers),
             scales: bounds
                 .map(|(start, end)| BucketScale::new(start, end))
                 .collect(),
@@ -73,13 +83,51 @@ impl ValueEncoder {
         f64::from(self.scales[usize::from(bucket)].last_sub_bucket) + 1.0
     }
 
-    #[inline]
-    pub fn encode_value(&self, value: &Value<'_>) -> [u8; 2] {
-        let bucket = match value {
-            Value::Number(number) => self.numbers.partition_point(|point| point <= number),
-            Value::Text(_) => self.boundaries.partition_point(|point| point <= value),
-        };
+    fn encode_value(&self, value: &Value<'_>) -> [u8; 2] {
+        let bucket = self.boundaries.partition_point(|point| point <= value);
         [bucket as u8, self.scales[bucket].find_sub_bucket(value)]
+    }
+
+    /// Appends the code of each row of `array` to `codes`.
+    pub fn encode_array(&self, array: &ArrayRef, codes: &mut Vec<[u8; 2]>) -> Result<()> {
+        let (mut numbers, mut rows, mut count) = ([0; LANE_COUNT], [0; LANE_COUNT], 0);
+        let mut row = codes.len();
+        codes.resize(row + array.len(), [NULL_BUCKET, 0]);
+        visit_values(array, |value| {
+            match value {
+                Some(Value::Number(number)) => {
+                    (numbers[count], rows[count]) = (number, row);
+                    count = (count + 1) % LANE_COUNT;
+                    if count == 0 {
+                        self.encode_numbers(&numbers, &rows, codes);
+                    }
+                }
+                Some(value) => codes[row] = self.encode_value(&value),
+                None => {}
+            }
+            row += 1;
+        })?;
+        self.encode_numbers(&numbers, &rows[..count], codes);
+        Ok(())
+    }
+
+    /// Stores the result of [`Self::encode_value`] for each of `numbers` at its index in `rows`.
+    fn encode_numbers(&self, numbers: &[i128; LANE_COUNT], rows: &[usize], codes: &mut [[u8; 2]]) {
+        let mut buckets = [0u8; LANE_COUNT];
+        for bit in (0..u8::BITS).rev() {
+            for (bucket, number) in buckets.iter_mut().zip(numbers) {
+                let point = self.numbers[usize::from(*bucket | ((1 << bit) - 1))];
+                *bucket |= u8::from(point <= *number) << bit;
+            }
+        }
+        for ((&row, &number), bucket) in rows.iter().zip(numbers).zip(buckets) {
+            let bucket = bucket.min(self.boundaries.len() as u8);
+            let scale = &self.scales[usize::from(bucket)];
+            codes[row] = [
+                bucket,
+                scale.scale_distance(scale.encoder.encode_number(number)),
+            ];
+        }
     }
 
     /// Iterates over inclusive ranges of codes that contain those of all `values`.
@@ -119,5 +167,52 @@ fn choose_boundaries(sorted_samples: &[Value<'static>]) -> Vec<Value<'static>> {
             return boundaries;
         }
         bucket_size += bucket_size.div_ceil(8);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow_array::{Float64Array, Int64Array, StringViewArray, UInt64Array};
+
+    use super::*;
+
+    #[test]
+    fn codes_of_an_array_equal_those_of_its_values() {
+        for (row_count, distinct_count) in [(0, 1), (5, 3), (1003, 20), (5001, u64::MAX)] {
+            let create_number = |row: u64| {
+                let number = row.wrapping_mul(0x9E37_79B9_7F4A_7C15) % distinct_count;
+                (row % 7 != 3).then_some(number)
+            };
+            let numbers = (0..row_count).map(create_number);
+            let arrays: [ArrayRef; 4] = [
+                Arc::new(UInt64Array::from_iter(numbers.clone())),
+                Arc::new(Int64Array::from_iter(
+                    numbers.clone().map(|it| Some(it? as i64)),
+                )),
+                Arc::new(Float64Array::from_iter(
+                    numbers.clone().map(|it| it.map(f64::from_bits)),
+                )),
+                Arc::new(StringViewArray::from_iter(
+                    numbers.map(|it| Some(it?.to_string())),
+                )),
+            ];
+            for array in arrays {
+                let mut values = Vec::new();
+                visit_values(&array, |value| values.push(value.map(Value::into_owned))).unwrap();
+                let samples = values.iter().step_by(2).flatten().cloned();
+                let encoder = ValueEncoder::from_samples(samples.collect());
+                let mut expected = vec![[1, 2]];
+                expected.extend(values.iter().map(|value| {
+                    value
+                        .as_ref()
+                        .map_or([NULL_BUCKET, 0], |it| encoder.encode_value(it))
+                }));
+                let mut actual = vec![[1, 2]];
+                encoder.encode_array(&array, &mut actual).unwrap();
+                assert_eq!(actual, expected);
+            }
+        }
     }
 }

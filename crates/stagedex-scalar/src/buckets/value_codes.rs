@@ -70,11 +70,7 @@ impl ValueCodes {
             empty: [NULL_BUCKET, 0],
             unknown: [UNKNOWN_BUCKET, 0],
         };
-        let encode = |array: &_, codes: &mut Vec<_>| {
-            visit_values(array, |value| {
-                codes.push(value.map_or([NULL_BUCKET, 0], |value| encoder.encode_value(&value)));
-            })
-        };
+        let encode = |array: &_, codes: &mut _| encoder.encode_array(array, codes);
         let files = source.encode_files(special_codes, encode, |codes| {
             let buckets = codes.iter().map(|&[bucket, _]| bucket);
             FileCodes {
