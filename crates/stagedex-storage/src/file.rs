@@ -138,6 +138,15 @@ impl Store {
     ///
     /// Each result keeps all the blocks that were fetched with it in memory.
     pub async fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
+        self.read_ranges_with_progress(requests, || ()).await
+    }
+
+    /// Like [`Self::read_ranges`]. Calls `on_progress` after each response.
+    pub async fn read_ranges_with_progress(
+        &self,
+        requests: &[RangeRequest<'_>],
+        on_progress: impl Fn(),
+    ) -> Result<Vec<Bytes>> {
         let spans = plan_spans(requests, self.read_goal.get_max_span_bytes())?;
         let reads: Vec<BoxFuture<'_, _>> = spans
             .iter()
@@ -147,6 +156,7 @@ impl Store {
             stream::iter(reads).buffer_unordered(self.read_goal.get_max_concurrent_count());
         let mut buffers = vec![Bytes::new(); requests.len()];
         while let Some((span, blocks)) = reads.try_next().await? {
+            on_progress();
             for &index in &span.request_indexes {
                 let range = &requests[index].1;
                 let start = (range.start - span.range.start) as usize;
@@ -156,10 +166,11 @@ impl Store {
         Ok(buffers)
     }
 
-    /// The asynchronous form of [`FileSource::read_unverified_ranges`].
+    /// The asynchronous form of [`FileSource::read_unverified_ranges`]. Calls `on_progress` after each response.
     pub async fn read_unverified_ranges(
         &self,
         requests: &[RangeRequest<'_>],
+        on_progress: impl Fn(),
     ) -> Result<Vec<Bytes>> {
         let mut reads: Vec<BoxFuture<'_, _>> = requests
             .iter()
@@ -173,7 +184,7 @@ impl Store {
         let random = self.environment().generate_random() as usize;
         reads.rotate_left(random.checked_rem(requests.len()).unwrap_or(0));
         let reads = stream::iter(reads).buffer_unordered(self.read_goal.get_max_concurrent_count());
-        let contents: BTreeMap<_, _> = reads.try_collect().await?;
+        let contents: BTreeMap<_, _> = reads.inspect(move |_| on_progress()).try_collect().await?;
         Ok(contents.into_values().collect())
     }
 

@@ -5,6 +5,7 @@ use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stagedex_build::{AttemptControl, AttemptTimes, INTERMEDIATE_FILE_PREFIX, Lease};
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, Schema, TaskOutput};
@@ -72,44 +73,63 @@ impl AttemptFiles {
         }
     }
 
-    pub fn get_file_path(&self, lease: &Lease, name: &str) -> String {
-        // A path is written only once, and an earlier run may have used this name.
-        let name = match self.memory.get_restart_count() {
+    /// A path is written only once, and an earlier run may have used `name`.
+    fn get_unique_name(&self, name: &str) -> String {
+        match self.memory.get_restart_count() {
             0 => name.to_owned(),
             count => format!("restart{count}-{name}"),
-        };
-        // The attempts of a stage have mostly consecutive leases, and equal file names.
+        }
+    }
+
+    /// The attempts of a stage have mostly consecutive leases and equal file names, so their files
+    /// fill the store's endpoints evenly.
+    pub fn get_file_path(&self, lease: &Lease, name: &str) -> String {
+        let name = self.get_unique_name(name);
         let create_path = |prefix: &str| lease.get_file_path(&format!("{prefix}{name}"));
         self.store
             .choose_path(&name, lease.attempt.lease, create_path)
     }
 
+    /// Like [`Self::get_file_path`], but avoids a slow endpoint.
+    fn choose_responsive_path(&self, lease: &Lease, name: &str) -> Result<String> {
+        let name = self.get_unique_name(name);
+        let create_path = |prefix: &str| lease.get_file_path(&format!("{prefix}{name}"));
+        let path = (self.store).choose_responsive_path(&name, lease.attempt.lease, create_path);
+        let _transfer = self.control.track_transfer();
+        self.wait_for_write(path.map(Ok))
+    }
+
+    fn create_upload(&self, encoded: EncodedFile) -> impl Future<Output = Result<FileRef>> + use<> {
+        let (resources, layout) = (self.resources.clone(), self.layout.clone());
+        let (store, control) = (self.store.clone(), self.control.clone());
+        async move {
+            let _transfer = control.track_transfer();
+            let file = if is_shared_file(&encoded.file.path) {
+                resources.shared_files.upload_file(&layout, encoded).await?
+            } else {
+                store.upload_file(encoded).await?
+            };
+            control.record_progress();
+            Ok(file)
+        }
+    }
+
     /// Most tasks end with a write, so the permit is taken again only by the next read or report.
     pub fn upload_file(&self, encoded: EncodedFile) -> Result<FileRef> {
-        let (resources, _transfer) = (&self.resources, self.control.track_transfer());
-        let file = if is_shared_file(&encoded.file.path) {
-            self.wait_for_write(resources.shared_files.upload_file(&self.layout, encoded))?
-        } else {
-            self.wait_for_write(self.store.upload_file(encoded))?
-        };
-        self.control.record_progress();
-        Ok(file)
+        self.wait_for_write(self.create_upload(encoded))
     }
 
     /// Returns before the file is durable, if the worker has the memory to hold it meanwhile.
     fn start_upload(&self, encoded: EncodedFile) -> Result<FileRef> {
         self.wait_for_write(self.uploads.wait_for_vacancy())?;
         let (file, resources) = (encoded.file.clone(), &self.resources);
-        let reservation = resources.memory.try_reserve_memory(file.size_bytes);
-        let Some(reservation) = reservation.filter(|_| !is_shared_file(&file.path)) else {
+        let Some(reservation) = resources.memory.try_reserve_memory(file.size_bytes) else {
             return self.upload_file(encoded);
         };
-        let (store, control) = (self.store.clone(), self.control.clone());
+        let upload = self.create_upload(encoded);
         let upload = async move {
-            let (_reservation, _transfer) = (reservation, control.track_transfer());
-            store.upload_file(encoded).await?;
-            control.record_progress();
-            Ok(())
+            let _reservation = reservation;
+            upload.await.map(drop)
         };
         self.uploads
             .start_upload(&resources.runtime, file.path.clone(), upload);
@@ -183,6 +203,7 @@ impl AttemptFiles {
         if let Some(content) = shared_files.get_cached_file(file) {
             return Ok(content);
         }
+        self.block_on(self.uploads.wait_for_files(|path| *path == *file.path))?;
         let read = || {
             let _read = self.control.track_transfer();
             shared_files.read_file(&self.resources.runtime, &self.layout, file)
@@ -208,11 +229,17 @@ impl FileSource for AttemptFiles {
         {
             return Ok(vec![self.read_shared_file(file)?]);
         }
-        self.read_after_uploads(requests, self.store.read_ranges(requests))
+        let record_progress = || self.control.record_progress();
+        let read = self
+            .store
+            .read_ranges_with_progress(requests, record_progress);
+        self.read_after_uploads(requests, read)
     }
 
     fn read_unverified_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        self.read_after_uploads(requests, self.store.read_unverified_ranges(requests))
+        let record_progress = || self.control.record_progress();
+        let read = self.store.read_unverified_ranges(requests, record_progress);
+        self.read_after_uploads(requests, read)
     }
 
     fn wait_for_prefetch(&self, wait: &mut dyn FnMut()) -> Result<()> {
@@ -261,14 +288,14 @@ impl TaskContext for AttemptContext<'_> {
     }
 
     fn write_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
-        let path = self.files.get_file_path(self.lease, name);
+        let path = self.files.choose_responsive_path(self.lease, name)?;
         self.files
             .start_upload(EncodedFile::encode(&path, chunks, 0))
     }
 
     fn write_intermediate_file(&self, name: &str, chunks: Vec<Bytes>) -> Result<FileRef> {
         let name = format!("{INTERMEDIATE_FILE_PREFIX}{name}");
-        let path = self.files.get_file_path(self.lease, &name);
+        let path = self.files.choose_responsive_path(self.lease, &name)?;
         // With all content after the checksum table, the read of a file's first block gets both.
         let length = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         self.files

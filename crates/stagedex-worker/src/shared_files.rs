@@ -10,8 +10,8 @@ use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::TableLayout;
 use tokio::runtime::Handle;
 
-/// The model and the calibration queries of a vector segment.
-const SHARED_FILE_SUFFIXES: [&str; 2] = ["-model", "-held-out"];
+/// The model of a vector segment, its calibration queries, and what its partition tasks measure for them.
+const SHARED_FILE_SUFFIXES: [&str; 3] = ["-model", "-held-out", "-survey-plan"];
 /// The files of earlier builds are freed after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 

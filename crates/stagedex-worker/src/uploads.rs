@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use stagedex_core::Result;
 use tokio::runtime::Handle;
 
-/// The files of an attempt go to different servers, so that two overlap.
-const MAX_CONCURRENT_UPLOAD_COUNT: usize = 2;
+/// The files of an attempt go to different servers. Most tasks end with up to this many.
+const MAX_CONCURRENT_UPLOAD_COUNT: usize = 4;
 
 struct Upload {
     path: Arc<str>,

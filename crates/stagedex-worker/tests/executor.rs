@@ -105,6 +105,14 @@ impl IndexType for ScriptedIndex {
                 context.require_memory(MEMORY_LIMIT_BYTES)?;
                 GROWN_TASKS.measure(|| ());
             }
+            b"reread" => output.metadata = context.files().read_file(&write_file("model")?)?,
+            b"gather" => {
+                let files = task.inputs[0].iter().map(|input| &input.files[0]);
+                let requests = Vec::from_iter(files.map(|file| (file, 0..file.content_length)));
+                context.files().read_ranges(&requests)?;
+                context.files().read_unverified_ranges(&requests)?;
+            }
+            b"write" => output.files.push(write_file("part")?),
             b"train" => output.files.push(write_file("model")?),
             _ => output.metadata = context.files().read_file(&task.inputs[0][0].files[0])?,
         }
@@ -326,6 +334,26 @@ async fn model_is_read_from_the_store_once() {
         .await
         .unwrap_err();
     assert!(matches!(error.kind, ErrorKind::DamagedFile { .. }));
+}
+
+#[tokio::test]
+async fn task_reads_its_own_model_while_that_is_uploaded() {
+    let executor = create_executor(&Store::new_in_memory(), 1);
+    let outputs = run_attempts(&executor, [create_lease(0, "reread")]).await;
+    assert_eq!(outputs.unwrap()[0].metadata, "content");
+}
+
+#[tokio::test]
+async fn each_response_of_a_batch_of_reads_is_progress() {
+    const FILE_COUNT: u64 = 50;
+    let executor = create_executor(&Store::new_in_memory(), 1);
+    let leases = (0..FILE_COUNT).map(|lease| create_lease(lease, "write"));
+    let inputs = run_attempts(&executor, leases).await.unwrap();
+    let mut lease = create_lease(FILE_COUNT, "gather");
+    lease.assignment.inputs = vec![inputs.into_iter().map(Arc::new).collect()];
+    let (control, attempt) = start_attempt(&executor, lease);
+    attempt.await.unwrap().unwrap();
+    assert!(control.get_progress().counter >= 2 * FILE_COUNT);
 }
 
 #[tokio::test]

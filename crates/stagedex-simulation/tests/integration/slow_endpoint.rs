@@ -1,4 +1,4 @@
-//! Reads from a store of several endpoints, of which one is slow or down.
+//! Reads from and writes to a store of several endpoints, of which one is slow or down.
 
 use std::time::Duration;
 
@@ -149,6 +149,33 @@ fn unanswered_reads_of_one_table_delay_no_other_table() {
         simulation.run_for(5 * SECOND);
         let (result, duration) = measure_duration(&simulation, store.read_file(&other_file));
         assert!(result.is_ok() && duration < SECOND / 10, "{duration:?}");
+    }
+}
+
+#[test]
+fn new_files_avoid_a_slow_or_lost_endpoint_and_otherwise_fill_all_equally() {
+    for (fault, is_avoided) in [
+        (Fault::Delay(Duration::ZERO), false),
+        (Fault::Delay(SECOND / 2), true),
+        (Fault::DropRequest, true),
+    ] {
+        let simulation = Simulation::new(1);
+        let store = simulation.add_node("node").create_store_with_endpoints(4);
+        let objects = simulation.object_store();
+        let _rule = objects.add_persistent_rule(fault, |request| {
+            get_endpoint_index(request.path()) == Some(0)
+        });
+        let mut file_counts = [0; 4];
+        for ordinal in 0..400 {
+            let create_path = |prefix: &str| format!("{prefix}{ordinal}");
+            let path = store.choose_responsive_path("file", ordinal, create_path);
+            let (path, duration) = measure_duration(&simulation, path);
+            assert!(duration < SECOND / 4, "{duration:?}");
+            file_counts[store.select_endpoint(&path)] += 1;
+        }
+        let expected = if is_avoided { 0..=0 } else { 90..=110 };
+        assert!(expected.contains(&file_counts[0]), "{file_counts:?}");
+        assert!(file_counts[1..].iter().all(|it| (90..=150).contains(it)));
     }
 }
 

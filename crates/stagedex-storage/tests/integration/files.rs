@@ -73,7 +73,10 @@ async fn ranges_equal_the_content_and_are_aligned() {
             expected.push(slice(content, &range));
             requests.push((file, range));
         }
-        let unverified = store.read_unverified_ranges(&requests).await.unwrap();
+        let unverified = store
+            .read_unverified_ranges(&requests, || ())
+            .await
+            .unwrap();
         assert!(unverified == expected, "{requests:?}");
         let buffers = store.read_ranges(&requests).await.unwrap();
         assert!(buffers == expected, "{requests:?}");
@@ -90,7 +93,10 @@ async fn unverified_range_after_the_table_is_one_request_of_its_length() {
     let content = vec![Bytes::from(vec![1; 4 * BLOCK as usize])];
     let file = store.upload_file(EncodedFile::encode("a", content, 4 * BLOCK));
     let requests = [(&file.await.unwrap(), 2 * BLOCK + 5..2 * BLOCK + 105)];
-    store.read_unverified_ranges(&requests).await.unwrap();
+    store
+        .read_unverified_ranges(&requests, || ())
+        .await
+        .unwrap();
     let counters = store.get_counters();
     assert_eq!((counters.get_count, counters.read_bytes), (1, 100));
 }
