@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stagedex_core::SharedEnvironment;
+use stagedex_storage::Store;
 use tokio::sync::{Notify, mpsc};
 
 use crate::scheduler::{BuildKey, Effect, NewBuild, Scheduler, WorkerId};
@@ -28,10 +29,16 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(environment: SharedEnvironment, epoch: u64, options: &CoordinatorOptions) -> Self {
-        let lease_timeout = options.settings.lease_timeout;
+    pub fn new(store: &Store, epoch: u64, options: &CoordinatorOptions) -> Self {
+        let (environment, lease_timeout) =
+            (store.environment().clone(), options.settings.lease_timeout);
+        let select_endpoint = (store.count_endpoints() > 1).then(|| {
+            let store = store.clone();
+            Box::new(move |path: &str| store.select_endpoint(path)) as _
+        });
         let state = State {
             scheduler: Scheduler::new(epoch, lease_timeout, environment.now())
+                .with_endpoints(select_endpoint)
                 .with_import_planner(options.import_planner.clone()),
             senders: BTreeMap::new(),
             build_signals: BTreeMap::new(),

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{DerivedFile, FileRef, FragmentId, RowChecksum, RowSpace, Segment, TaskOutput};
+use stagedex_core::{
+    DerivedFile, FileRef, Fragment, FragmentId, RowChecksum, RowSpace, Segment, TaskOutput,
+};
 use stagedex_table::NewFragment;
 
 use crate::protocol::is_intermediate_file;
@@ -201,12 +203,12 @@ impl Job {
     }
 
     /// Returns the first fragment of the rows that `task` reads.
-    pub fn find_first_fragment(&self, task: u32) -> Option<FragmentId> {
+    pub fn find_first_fragment(&self, task: u32) -> Option<Arc<Fragment>> {
         let rows = &self.plan.graph.tasks[task as usize].rows;
         let slices = self
             .rows
             .resolve_rows(rows.start..rows.end.min(rows.start + 1));
-        slices.first().map(|slice| slice.fragment.id)
+        slices.into_iter().next().map(|slice| slice.fragment)
     }
 
     pub fn get_stage_index(&self, task: u32) -> usize {

@@ -126,7 +126,7 @@ impl Term {
             row_range_permits: Semaphore::new(options.max_row_range_count as usize),
             client: TransactionClient::new(Arc::new(leader.clone()), environment.clone()),
             leader,
-            dispatcher: Dispatcher::new(environment.clone(), epoch, options),
+            dispatcher: Dispatcher::new(store, epoch, options),
             environment,
             ended: CancellationToken::new(),
             highest_epoch: AtomicU64::new(epoch),

@@ -73,6 +73,11 @@ pub(super) struct LossHistory {
 }
 
 impl LossHistory {
+    /// A rolling restart takes the oldest workers first, and would otherwise end each attempt.
+    pub fn prefers_newest_worker(&self) -> bool {
+        self.loss_count > 1
+    }
+
     pub fn needs_isolation(&self) -> bool {
         self.process_ids.len() >= ISOLATION_CRASH_COUNT
             || self.unexplained_count + 2 >= MAX_DISCONNECT_COUNT

@@ -54,10 +54,7 @@ impl Scheduler {
         } else {
             (usize::from(stage.priority) + EXCESS_MERGE_PRIORITY + 1).min(PRIORITY_COUNT - 2)
         };
-        let source = Source {
-            build: key.build,
-            fragment_id: job.find_first_fragment(key.task.task),
-        };
+        let source = Source::new(key, job, self.select_endpoint.as_ref());
         let task = ReadyTask {
             shard_position: job.shard_positions[key.task.task as usize],
             task: key.task,
@@ -176,6 +173,7 @@ impl Scheduler {
             },
             excluded_workers,
             needs_reliable_worker,
+            prefers_newest_worker: started.is_some_and(|task| task.losses.prefers_newest_worker()),
         }))
     }
 
@@ -247,10 +245,7 @@ impl Scheduler {
             stage: lease.stage.clone(),
             priority,
             slot_priority,
-            source: Source {
-                build: key.build,
-                fragment_id: job.find_first_fragment(key.task.task),
-            },
+            source: Source::new(key, job, self.select_endpoint.as_ref()),
             memory_bytes: lease.assignment.task.memory_bytes.max(isolated_bytes),
             started_at: self.now,
             progress: AttemptProgress::default(),
@@ -336,6 +331,7 @@ impl Scheduler {
                 worst_vacancy,
                 excluded_workers: &excluded_workers,
                 needs_reliable_worker: false,
+                prefers_newest_worker: false,
             }),
         )
     }

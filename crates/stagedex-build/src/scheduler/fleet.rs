@@ -139,6 +139,8 @@ pub(super) struct Demand<'a> {
     pub worst_vacancy: Vacancy,
     pub excluded_workers: &'a [WorkerId],
     pub needs_reliable_worker: bool,
+    /// Whether the latest connection is chosen among equally loaded workers, instead of the earliest.
+    pub prefers_newest_worker: bool,
 }
 
 pub(super) enum Placement {
@@ -299,6 +301,7 @@ impl Fleet {
             let is_unreliable = demand.needs_reliable_worker && rank.has_failures;
             !is_unreliable && !demand.excluded_workers.contains(&id)
         };
+        let has_memory = |id: WorkerId| self.workers[&id].get_free_memory_bytes() >= memory_bytes;
         let mut placement = Placement::NoVacancy;
         let mut miss_count = 0;
         let ranked_workers = self.by_rank[demand.priority].iter();
@@ -306,8 +309,17 @@ impl Fleet {
         for &(rank, id) in vacant_workers.filter(|(_, id)| is_unreserved(id)) {
             if !is_allowed(rank, id) {
                 placement = Placement::Excluded;
-            } else if self.workers[&id].get_free_memory_bytes() >= memory_bytes {
-                return Placement::Found(id);
+            } else if has_memory(id) {
+                let last_id = if demand.prefers_newest_worker {
+                    WorkerId::MAX
+                } else {
+                    id
+                };
+                let equal_workers =
+                    self.by_rank[demand.priority].range((rank, id)..=(rank, last_id));
+                let mut candidates = equal_workers.rev().map(|&(_, id)| id).filter(is_unreserved);
+                let newest = candidates.find(|&id| is_allowed(rank, id) && has_memory(id));
+                return Placement::Found(newest.unwrap_or(id));
             } else if miss_count == MAX_MEMORY_MISS_COUNT {
                 break;
             } else {

@@ -50,6 +50,9 @@ pub type WorkerId = u64;
 /// Identifies a build within a scheduler. Among tasks of one priority, lower keys run first.
 pub type BuildKey = u64;
 
+/// Returns the index of the store's endpoint that holds a path.
+pub type SelectEndpoint = Box<dyn Fn(&str) -> usize + Send + Sync>;
+
 /// An action that the scheduler's caller must carry out.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -174,6 +177,7 @@ pub struct Scheduler {
     isolations: BTreeMap<BuildKey, Isolation>,
     /// Names the input of an import's task.
     import_planner: Option<Arc<dyn ImportPlanner>>,
+    select_endpoint: Option<SelectEndpoint>,
     next_worker_id: WorkerId,
     next_build_key: BuildKey,
     next_lease_id: LeaseId,
@@ -199,6 +203,7 @@ impl Scheduler {
             disconnect_counts: DisconnectCounts::default(),
             isolations: BTreeMap::new(),
             import_planner: None,
+            select_endpoint: None,
             next_worker_id: 0,
             next_build_key: 0,
             next_lease_id: 0,
@@ -211,6 +216,15 @@ impl Scheduler {
     pub fn with_import_planner(self, import_planner: Option<Arc<dyn ImportPlanner>>) -> Self {
         Self {
             import_planner,
+            ..self
+        }
+    }
+
+    /// Spreads the tasks that read rows over the store's endpoints, if it has several.
+    #[must_use]
+    pub fn with_endpoints(self, select_endpoint: Option<SelectEndpoint>) -> Self {
+        Self {
+            select_endpoint,
             ..self
         }
     }

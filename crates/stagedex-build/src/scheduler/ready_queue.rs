@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stagedex_core::FragmentId;
-
-use super::BuildKey;
+use super::{BuildKey, SelectEndpoint, TaskKey};
 use crate::TaskId;
+use crate::job::Job;
 
-/// A fragment is one object on one server. Beyond this many readers, its tasks yield to those of
-/// fragments with fewer, so that all servers work and a slow one does not collect every slot.
-const READERS_PER_FRAGMENT: u32 = 4;
+/// Beyond this many readers, the tasks of a server yield to those of servers with fewer, so that all
+/// servers work and a slow one does not collect every slot. The tasks of one server start in order, so
+/// that the consumers of the first ones run beside the later ones.
+const READERS_PER_SERVER: u32 = 4;
 
 /// A build's shards take turns, because different query nodes load them: each gets its first files
 /// early, and none gets all of its files last.
@@ -19,11 +19,25 @@ pub(super) struct ReadyTask {
     pub task: TaskId,
 }
 
-/// The first fragment that a task of `build` reads, if it reads rows.
+/// Where a task of `build` reads its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Source {
-    pub build: BuildKey,
-    pub fragment_id: Option<FragmentId>,
+    build: BuildKey,
+    /// That of the task's first fragment, if it reads rows.
+    server: Option<usize>,
+}
+
+impl Source {
+    /// Without `select_endpoint`, the store's servers are unknown, and each fragment counts as one.
+    pub fn new(key: TaskKey, job: &Job, select_endpoint: Option<&SelectEndpoint>) -> Self {
+        let fragment = job.find_first_fragment(key.task.task);
+        let server = fragment.map(|fragment| match select_endpoint {
+            Some(select_endpoint) => select_endpoint(&fragment.file.path),
+            None => fragment.id as usize,
+        });
+        let build = key.build;
+        Self { build, server }
+    }
 }
 
 #[derive(Default)]
@@ -37,13 +51,9 @@ type Rank = (BuildKey, u32, ReadyTask);
 
 impl SourceTasks {
     fn compute_rank(&self, source: Source) -> Option<Rank> {
-        let reader_count = source.fragment_id.map_or(0, |_| self.attempt_count);
+        let reader_count = source.server.map_or(0, |_| self.attempt_count);
         let first_task = *self.ready_tasks.first()?;
-        Some((
-            source.build,
-            reader_count / READERS_PER_FRAGMENT,
-            first_task,
-        ))
+        Some((source.build, reader_count / READERS_PER_SERVER, first_task))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use stagedex_build::scheduler::{BuildKey, Effect, NewBuild, Scheduler, WorkerId};
+use stagedex_build::scheduler::{BuildKey, Effect, NewBuild, Scheduler, SelectEndpoint, WorkerId};
 use stagedex_build::{
     AttemptCounters, AttemptId, AttemptProgress, BuildScope, JobPlan, LeaderMessage, Lease,
     LogEntry, LoggedBuild, WorkerCapacity, WorkerDescription, WorkerMessage,
@@ -55,7 +55,7 @@ fn create_plan(tasks: Vec<TaskSpec>) -> LogEntry {
     let schema = Arc::new(Schema::new("id"));
     let create_fragment = |id| Fragment {
         id,
-        file: MemoryFiles::default().insert("data", &[]),
+        file: MemoryFiles::default().insert(&format!("{id}"), &[]),
         row_count: FRAGMENT_ROW_COUNT,
         column_bytes: Vec::new(),
         deletions: None,
@@ -115,7 +115,16 @@ struct Harness {
 impl Harness {
     /// Connects one-thread workers with the given memory, and then plans `tasks`.
     fn new(worker_memory_bytes: &[u64], tasks: Vec<TaskSpec>) -> Self {
-        let mut scheduler = Scheduler::new(1, Duration::from_secs(10), Duration::ZERO);
+        Self::with_endpoints(worker_memory_bytes, tasks, None)
+    }
+
+    fn with_endpoints(
+        worker_memory_bytes: &[u64],
+        tasks: Vec<TaskSpec>,
+        select_endpoint: Option<SelectEndpoint>,
+    ) -> Self {
+        let mut scheduler = Scheduler::new(1, Duration::from_secs(10), Duration::ZERO)
+            .with_endpoints(select_endpoint);
         let build = create_build("1-1", "index");
         let mut harness = Self {
             key: scheduler.add_build(Duration::ZERO, build),
@@ -284,6 +293,24 @@ fn readers_are_spread_over_fragments_and_a_slow_one_keeps_only_its_share() {
     }
     harness.flush_log();
     assert!(harness.get_logged().is_complete());
+}
+
+#[test]
+fn readers_are_spread_over_endpoints_and_finish_the_fragments_of_each_in_order() {
+    let create_reader = |row| TaskSpec {
+        rows: row..row + 1,
+        ..create_task(0, 0..0, 1)
+    };
+    let tasks = (0..u64::from(FRAGMENT_COUNT * FRAGMENT_ROW_COUNT)).map(create_reader);
+    let select_endpoint = Box::new(|path: &str| path.parse::<usize>().unwrap() / 5);
+    let harness =
+        Harness::with_endpoints(&[MEMORY_BYTES; 4], tasks.collect(), Some(select_endpoint));
+    let leases = harness.leases.iter();
+    let fragment_ids = leases.map(|(_, lease)| lease.assignment.slices[0].fragment.id);
+    assert_eq!(
+        Vec::from_iter(fragment_ids),
+        [[0; 4], [5; 4], [0; 4], [5; 4]].concat()
+    );
 }
 
 #[test]

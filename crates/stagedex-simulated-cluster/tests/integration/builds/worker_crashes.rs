@@ -242,7 +242,7 @@ fn rolling_restart_during_one_task_fails_no_build() {
                 let build_id = submit_import(cluster, 1).await;
                 for _ in 0..restart_count {
                     cluster.sleep(interval).await;
-                    // The task moves to the oldest connection, which a rollout restarts next.
+                    // In the worst order, each restart ends the task's attempt.
                     cluster.script.list_attempts().pop().unwrap().worker.kill();
                     cluster.add_worker();
                 }
@@ -252,6 +252,39 @@ fn rolling_restart_during_one_task_fails_no_build() {
             });
         });
     }
+}
+
+#[test]
+fn rolling_restart_of_many_workers_ends_few_attempts_of_a_slow_task() {
+    const WORKER_COUNT: usize = 40;
+    const INTERVAL: Duration = Duration::from_secs(2);
+    let shape = Shape {
+        worker_count: WORKER_COUNT,
+        ..SMALL
+    };
+    run_seeds(0..3, |seed| {
+        run_once(seed, shape, async |cluster| {
+            cluster.script.add_callback(move |_, behavior| {
+                behavior.compute_time = INTERVAL * (WORKER_COUNT as u32 + 1);
+            });
+            // The first workers connect in a random order, and their successors in the order of `old_workers`.
+            for worker in cluster.list_workers() {
+                worker.kill();
+                cluster.add_worker();
+                cluster.sleep(INTERVAL).await;
+            }
+            let old_workers = cluster.list_workers().split_off(WORKER_COUNT);
+            let build_id = submit_import(cluster, 1).await;
+            for worker in old_workers {
+                cluster.sleep(INTERVAL).await;
+                worker.kill();
+                cluster.add_worker();
+            }
+            let status = cluster.wait_for_build(TABLE, &build_id).await.unwrap();
+            assert_eq!(status.state, BuildState::Committed, "{:?}", status.error);
+            assert!(status.attempt_count <= 4, "{}", status.attempt_count);
+        });
+    });
 }
 
 #[test]
