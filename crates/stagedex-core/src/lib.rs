@@ -11,6 +11,7 @@ mod fragment;
 mod index;
 pub mod memory;
 mod prefetch;
+mod read_ahead;
 mod row;
 mod schema;
 mod task;
@@ -31,6 +32,7 @@ pub use index::{
     TOKENIZER_VERSION, TargetRecall,
 };
 pub use prefetch::{prefetch_offset, prefetch_pages, prefetch_value};
+pub use read_ahead::{READ_AHEAD_WINDOW_COUNT, visit_with_read_ahead};
 pub use row::{Key, RowAddress, RowChecksum};
 pub use schema::{
     Column, ColumnType, MAX_COLUMN_COUNT, MAX_LEAF_COUNT, Schema, VectorElementType, WideningLimits,

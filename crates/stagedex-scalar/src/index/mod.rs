@@ -81,13 +81,13 @@ impl IndexType for ScalarIndex {
         let mut output = TaskOutput::default();
         let mut write_part = |builder: PartBuilder| {
             let is_final = task.task.parameters.is_empty();
-            if is_final {
-                output.rows += builder.compute_checksum();
-            }
             let name = format!("{}.scalar", output.files.len());
-            output
-                .files
-                .push(context.write_file(&name, builder.encode()?)?);
+            output.files.push(if is_final {
+                output.rows += builder.compute_checksum();
+                context.write_file(&name, builder.encode()?)?
+            } else {
+                context.write_intermediate_file(&name, builder.encode()?)?
+            });
             Result::<()>::Ok(())
         };
         // Skewed values, or a worker smaller than the plan assumed, give several parts.

@@ -158,8 +158,9 @@ impl Part {
     pub fn open_all(files: &[FileRef], source: &dyn FileSource) -> Result<Vec<Self>> {
         let requests: Vec<_> = files.iter().map(|f| (f, 0..f.content_length)).collect();
         let parts = files.iter().zip(source.read_ranges(&requests)?);
+        // An intermediate file has no alignment.
         parts
-            .map(|(file, content)| Self::open(file, content))
+            .map(|(file, content)| Self::open(file, stagedex_core::copy_aligned(&[content])))
             .collect()
     }
 

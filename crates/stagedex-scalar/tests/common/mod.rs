@@ -1,13 +1,17 @@
 //! Builds indexes for the tests.
 
 pub mod damage;
+mod final_files;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use stagedex_core::*;
 use stagedex_index::*;
 use stagedex_scalar::*;
 
+use self::final_files::RecordingContext;
+
+/// Also checks that the segment has every file that the build did not write as intermediate.
 pub fn build_index(
     table: &MemoryTable,
     column: &str,
@@ -34,11 +38,19 @@ pub fn build_index(
         task_memory_bytes: 100_000,
         min_read_bytes: 1,
     };
-    let files = LayeredFiles {
-        memory,
-        fallback: memory,
-    };
-    build_segment_locally(&ScalarIndex, &request, table, &files, column)
+    let final_files = &Mutex::default();
+    let mut build = run_graph_locally(&ScalarIndex, &request, &|task, task_index| {
+        let context = RecordingContext {
+            path_prefix: format!("{column}/{task_index}"),
+            table,
+            files: memory,
+            final_files,
+        };
+        ScalarIndex.run_task(task, &context)
+    })?;
+    let segment = build.segments.swap_remove(0);
+    assert_eq!(final_files.lock().unwrap().len(), segment.files.len());
+    Ok(segment)
 }
 
 /// Returns the live rows that match `filter`, once for each way of finding them. With `is_loaded`, the

@@ -1,7 +1,11 @@
 //! Runs one task: fills a [`DocumentBuffer`] and writes it whenever it reaches the memory limit.
 
 use arrow_array::cast::AsArray;
-use stagedex_core::{FileRef, Result, TaskAssignment, TaskOutput, codec};
+use bytes::Bytes;
+use stagedex_core::{
+    FileRef, READ_AHEAD_WINDOW_COUNT, Result, TaskAssignment, TaskOutput, codec, split_by_bytes,
+    visit_with_read_ahead,
+};
 use stagedex_index::{RowBatch, TaskContext};
 use twox_hash::XxHash3_64;
 
@@ -25,7 +29,8 @@ const MAX_MEMORY_PER_TEXT_BYTE: usize = 16;
 /// The same for n-grams: what [`estimate_row_memory`] gives if each byte starts a distinct 5-gram.
 const MAX_MEMORY_PER_NGRAM_TEXT_BYTE: usize = 51;
 
-/// The part of a task's memory that holds the runs that it merges, unless that exceeds a quarter.
+/// The part of a task's memory that holds its input, unless that exceeds a quarter. A merge reads its
+/// runs in windows of this size.
 const INPUT_MEMORY_BYTES: usize = 24 << 20;
 
 /// Keeps a part's offsets within a `u32`.
@@ -117,8 +122,9 @@ struct TaskRunner<'a> {
     writes_runs: bool,
     has_word_pairs: bool,
     hash_seed: u64,
+    memory_bytes: usize,
+    /// The part of `memory_bytes` that the buffer may not use.
     max_input_bytes: usize,
-    max_buffer_bytes: usize,
     expected_column_bytes: Vec<usize>,
     /// `None` after a flush, so that two buffers never exist at once.
     buffer: Option<DocumentBuffer>,
@@ -137,15 +143,14 @@ impl<'a> TaskRunner<'a> {
         // chosen to collide in the hash tables.
         let checksum = first_input.map_or(0, |file| file.checksum);
         let memory_bytes = task.task.memory_bytes as usize;
-        let max_input_bytes = INPUT_MEMORY_BYTES.min(memory_bytes / 4);
         Self {
             context,
             definition,
             writes_runs: false,
             has_word_pairs: false,
             hash_seed: XxHash3_64::oneshot(&checksum.to_le_bytes()),
-            max_input_bytes,
-            max_buffer_bytes: (memory_bytes - max_input_bytes).min(MAX_BUFFER_BYTES),
+            memory_bytes,
+            max_input_bytes: INPUT_MEMORY_BYTES.min(memory_bytes / 4),
             expected_column_bytes: column_bytes.iter().map(|&bytes| bytes as usize).collect(),
             buffer: None,
             output: TaskOutput::default(),
@@ -202,22 +207,32 @@ impl<'a> TaskRunner<'a> {
         Ok(self.output)
     }
 
-    fn merge_runs(mut self, mut files: &[&FileRef]) -> Result<TaskOutput> {
-        while !files.is_empty() {
-            let mut total_bytes = 0;
-            let fitting = files.iter().take_while(|file| {
-                total_bytes += file.content_length as usize;
-                total_bytes <= self.max_input_bytes
-            });
-            let (group, rest) = files.split_at(fitting.count().max(1));
-            let requests: Vec<_> = group.iter().map(|&f| (f, 0..f.content_length)).collect();
-            let contents = self.context.files().read_ranges(&requests)?;
-            for (file, content) in group.iter().zip(contents) {
+    fn merge_runs(mut self, runs: &[&FileRef]) -> Result<TaskOutput> {
+        let (files, window_bytes) = (self.context.files(), self.max_input_bytes);
+        let run_sizes = runs.iter().map(|run| run.content_length as usize);
+        let max_window_bytes = run_sizes.clone().fold(window_bytes.max(1), usize::max);
+        let read_ahead_count = (self.memory_bytes / 4 / max_window_bytes)
+            .saturating_sub(1)
+            .min(READ_AHEAD_WINDOW_COUNT);
+        let max_input_bytes =
+            (self.memory_bytes / 4).min((1 + read_ahead_count) * max_window_bytes);
+        let mut remaining_bytes: usize = run_sizes.sum();
+        let read_window = |window: &[&FileRef]| {
+            let requests = window.iter().map(|&run| (run, 0..run.content_length));
+            files.read_ranges(&Vec::from_iter(requests))
+        };
+        let windows = split_by_bytes(runs, window_bytes as u64, |run| run.content_length);
+        let merge_window = |window: &[&FileRef], contents: Vec<Bytes>| {
+            for (file, content) in window.iter().zip(contents) {
+                // The input shrinks as the buffer nears its full size, so it does not shorten a part.
+                self.max_input_bytes = remaining_bytes.min(max_input_bytes);
+                remaining_bytes -= file.content_length as usize;
                 let run = Run::open(Container { file, content })?;
                 run.append_to(self.reserve_buffer(run.peak_bytes())?)?;
             }
-            files = rest;
-        }
+            Ok(())
+        };
+        visit_with_read_ahead(files, windows, read_ahead_count, read_window, merge_window)?;
         self.flush_buffer()?;
         Ok(self.output)
     }
@@ -225,24 +240,25 @@ impl<'a> TaskRunner<'a> {
     /// Returns a buffer that is empty or has room for `additional_bytes`.
     fn reserve_buffer(&mut self, additional_bytes: usize) -> Result<&mut DocumentBuffer> {
         self.context.report_progress()?;
+        let max_buffer_bytes = (self.memory_bytes - self.max_input_bytes).min(MAX_BUFFER_BYTES);
         let is_full = |buffer: &DocumentBuffer| {
             buffer
                 .estimate_peak_bytes()
                 .saturating_add(additional_bytes)
-                > self.max_buffer_bytes
+                > max_buffer_bytes
                 || buffer.addresses.row_count() > MAX_BUFFER_ROW_COUNT - STEP_ROW_COUNT as u32
         };
         if self.buffer.as_ref().is_some_and(is_full) {
             self.flush_buffer()?;
         }
-        if additional_bytes > self.max_buffer_bytes {
+        if additional_bytes > max_buffer_bytes {
             let bytes = additional_bytes + self.max_input_bytes;
             self.context.require_memory(bytes as u64)?;
         }
         let create_buffer = || {
             DocumentBuffer::new(
                 &self.expected_column_bytes,
-                self.max_buffer_bytes,
+                max_buffer_bytes,
                 self.hash_seed,
             )
         };

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
+use stagedex_core::{PlanRequest, READ_AHEAD_WINDOW_COUNT, Stage, TaskGraph, TaskSpec, codec};
 
 use super::copy_marks::{count_hash_sections, estimate_hash_bytes};
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_input_bytes, select_shard_rows};
 use super::principal_axes::get_axis_training_bytes;
-use super::refine_scan::PREFETCHED_WINDOW_COUNT;
 use super::section_index::MAX_INDEXED_SECTION_COUNT;
 use super::shuffled_rows::RowPosition;
 use super::step::{TaskKind, TaskParameters};
@@ -35,12 +34,14 @@ const MIN_SECTION_BYTES: u64 = 64 << 10;
 /// another merge round was slower than the small reads (`journal/fleet-scaling.md`).
 const MAX_DIRECT_INPUT_COUNT: u64 = 128;
 /// The same for inputs with a section index, each of which costs one request and no extra bytes.
-const MAX_INDEXED_INPUT_COUNT: u64 = 1024;
+pub const MAX_INDEXED_INPUT_COUNT: u64 = 1024;
 /// Such a read may be this many times smaller than `min_read_bytes`, which bounds the requests.
-const INDEXED_READ_DIVISOR: u64 = 128;
+pub const INDEXED_READ_DIVISOR: u64 = 128;
 /// A report has up to a few megabytes. More than this many are merged in two levels of equal fan-in,
 /// because all other tasks have ended by then.
 const MAX_DIRECT_REPORT_COUNT: u64 = 48;
+/// The same for the reports of a shard's shuffle tasks, which are small. Its partition tasks wait for them.
+const MAX_DIRECT_SHUFFLE_REPORT_COUNT: u64 = 128;
 /// Writing a fragment's refine file takes as long as encoding rows of this size.
 const REFINE_FILE_COST_BYTES: u64 = 256 << 10;
 /// Row batches, read buffers and other memory that does not depend on the plan.
@@ -96,7 +97,7 @@ fn get_fixed_bytes(plan: &Plan, kind: &TaskKind) -> u64 {
     let scratch_bytes = match kind {
         TaskKind::Partition { .. } => window_bytes + estimate_hash_bytes(plan),
         TaskKind::Shuffle | TaskKind::GroupSample if is_projected => {
-            (1 + PREFETCHED_WINDOW_COUNT as u64) * window_bytes
+            (1 + READ_AHEAD_WINDOW_COUNT as u64) * window_bytes
         }
         TaskKind::TrainTopLevel | TaskKind::Single if is_projected && plan.base.is_none() => {
             get_axis_training_bytes(plan.padded_dimension())
@@ -194,7 +195,11 @@ impl GraphBuilder<'_> {
             TaskKind::Merge { .. } => 3,
             TaskKind::Partition { .. } | TaskKind::Single => 4,
             TaskKind::MarkCopies { .. } | TaskKind::MergeMarks => 5,
-            TaskKind::MergeReports | TaskKind::CollectRows | TaskKind::Calibrate => 6,
+            TaskKind::PlanRoutes
+            | TaskKind::MergeShuffleReports
+            | TaskKind::CollectRows
+            | TaskKind::MergeReports
+            | TaskKind::Calibrate => 6,
         };
         let has_inputs = !inputs.is_empty();
         // Training may exceed the memory that the request gives a task.
@@ -255,7 +260,8 @@ impl GraphBuilder<'_> {
             }
             TaskKind::Merge { .. } => 2 * plan.batch_bytes,
             TaskKind::MarkCopies { .. } | TaskKind::MergeMarks => 2 * plan.task_bytes,
-            TaskKind::MergeReports | TaskKind::CollectRows => {
+            TaskKind::MergeShuffleReports => FIXED_MEMORY_BYTES,
+            TaskKind::PlanRoutes | TaskKind::MergeReports | TaskKind::CollectRows => {
                 model_bytes + query_bytes + FIXED_MEMORY_BYTES
             }
             TaskKind::Calibrate => {
@@ -366,14 +372,25 @@ impl GraphBuilder<'_> {
     }
 
     fn add_indexing(&mut self, model: Option<u32>) {
+        let is_calibrated = self.plan.held_out_row_count > 0;
+        let routes = self.add_tasks(is_calibrated.then_some(model), |graph, model| {
+            graph.add_task(TaskKind::PlanRoutes, 0..0, model, 0..0)
+        });
         let mut shuffles = Vec::new();
-        self.visit_shards(|graph, rows| shuffles.push(graph.add_shuffle(rows, model)));
+        self.visit_shards(|graph, rows| {
+            let (tasks, exchanges) = graph.add_shuffle(rows, model);
+            let (kind, max_count) = (
+                &TaskKind::MergeShuffleReports,
+                MAX_DIRECT_SHUFFLE_REPORT_COUNT,
+            );
+            shuffles.push((graph.add_report_merges(tasks, kind, max_count), exchanges));
+        });
         let collections = self.visit_shards(|graph, _| {
-            let shuffle_tasks = shuffles[graph.range_index as usize].0.clone();
-            graph.add_task(TaskKind::CollectRows, shuffle_tasks, model, 0..0);
+            let reports = shuffles[graph.range_index as usize].0.clone();
+            let task = graph.add_task(TaskKind::CollectRows, reports, model, 0..0);
+            graph.add_side_inputs(task, routes.clone());
         });
         let get_collection = |shard: u32| collections.start + shard..collections.start + shard + 1;
-        let is_calibrated = self.plan.held_out_row_count > 0;
         let mut partition_tasks = Vec::new();
         let reports = self.visit_shards(|graph, _| {
             let first_task = graph.tasks.len() as u32;
@@ -390,8 +407,9 @@ impl GraphBuilder<'_> {
             partition_tasks.push(first_task..graph.tasks.len() as u32);
         });
         let marks = self.add_copy_marking(&partition_tasks);
-        let marks = self.add_report_merges(marks, &TaskKind::MergeMarks);
-        let reports = self.add_report_merges(reports, &TaskKind::MergeReports);
+        let marks = self.add_report_merges(marks, &TaskKind::MergeMarks, MAX_DIRECT_REPORT_COUNT);
+        let reports =
+            self.add_report_merges(reports, &TaskKind::MergeReports, MAX_DIRECT_REPORT_COUNT);
         self.visit_shards(|graph, _| {
             let task = graph.add_task(TaskKind::Calibrate, reports.clone(), model, 0..0);
             let own = get_collection(graph.range_index);
@@ -410,10 +428,15 @@ impl GraphBuilder<'_> {
         });
     }
 
-    /// Returns `reports` or, if they are too many for the last tasks, new tasks of `kind` that merge them.
-    fn add_report_merges(&mut self, reports: Range<u32>, kind: &TaskKind) -> Range<u32> {
+    /// Returns `reports` or, if there are more than `max_count`, new tasks of `kind` that merge them.
+    fn add_report_merges(
+        &mut self,
+        reports: Range<u32>,
+        kind: &TaskKind,
+        max_count: u64,
+    ) -> Range<u32> {
         let report_count = reports.len() as u64;
-        if report_count <= MAX_DIRECT_REPORT_COUNT {
+        if report_count <= max_count {
             return reports;
         }
         self.add_tasks(split_range(reports, report_count.isqrt()), |graph, part| {

@@ -117,6 +117,24 @@ fn two_billion_rows_need_no_merge_round_and_no_task_reads_all_reports() {
 }
 
 #[test]
+fn few_inputs_and_many_tasks_follow_a_shuffle_of_thousands_of_small_tasks() {
+    let graph = plan_graph_with(64, 50_000_000, 2, Metric::Cosine, |request| {
+        VectorIndex.plan_segment(&PlanRequest {
+            task_row_count: Some(7500),
+            ..*request
+        })
+    });
+    let counts = count_tasks_by_stage(&graph);
+    assert!(counts["shuffle"] > 6000, "{counts:?}");
+    assert!(counts["partition"] >= WORKER_COUNT / 2, "{counts:?}");
+    assert!(counts["merge"] <= counts["partition"], "{counts:?}");
+    for task in &graph.tasks {
+        let input_counts = task.dependencies.iter().map(|inputs| inputs.len());
+        assert!(input_counts.max() <= Some(128), "{task:?}");
+    }
+}
+
+#[test]
 fn largest_default_model_fits_the_workers_with_or_without_a_projection() {
     let graph = plan_graph(4 * TABLE_ROW_COUNT, 64, Metric::Cosine, None);
     let plan = Plan::decode(&graph.parameters).unwrap();

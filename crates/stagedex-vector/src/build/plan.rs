@@ -9,6 +9,7 @@ use stagedex_core::{
     codec,
 };
 
+use super::graph::{INDEXED_READ_DIVISOR, MAX_INDEXED_INPUT_COUNT};
 use super::partition::MAX_FILE_BYTES;
 use super::principal_axes::AXIS_SAMPLE_COUNT;
 use super::record::{LABEL_BYTES, get_copy_bytes};
@@ -204,9 +205,19 @@ impl Plan {
                 && row_count <= request.task_row_count.unwrap_or(u64::MAX)
                 && 4 * total_bytes + sample_bytes <= memory_bytes / 2;
 
-        // With tasks of at least this size, one merge round gives reads of `min_read_bytes`.
-        let exchange_bytes = (expected_bytes / shard_bytes.len() as u64)
-            .saturating_mul(request.min_read_bytes)
+        // Larger tasks may save the merge round, unless `task_row_count` gives too many inputs anyway.
+        // Then they only need to keep their sections well above the smallest indexed read.
+        let shard_count = shard_bytes.len() as u64;
+        let min_input_count =
+            row_count / shard_count / request.task_row_count.unwrap_or(u64::MAX).max(1);
+        let read_bytes = if min_input_count > MAX_INDEXED_INPUT_COUNT {
+            request.min_read_bytes / (INDEXED_READ_DIVISOR / 4)
+        } else {
+            request.min_read_bytes
+        };
+        // With tasks of at least this size, one merge round gives reads of `read_bytes`.
+        let exchange_bytes = (expected_bytes / shard_count)
+            .saturating_mul(read_bytes)
             .isqrt()
             .min(32 * MIB);
         let is_calibrated = row_count >= min_calibrated_row_count;

@@ -1,15 +1,12 @@
 //! Reads the refine codes of a range of the table, and derives those that are missing or damaged.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::thread::{self, ScopedJoinHandle};
 
 use bytes::Bytes;
 use stagedex_core::{
-    DerivedFile, Error, ErrorKind, FragmentId, FragmentSlice, Metric, Result, RowAddress,
-    split_by_bytes,
+    DerivedFile, Error, ErrorKind, FragmentId, FragmentSlice, Metric, READ_AHEAD_WINDOW_COUNT,
+    Result, RowAddress, split_by_bytes, visit_with_read_ahead,
 };
 use stagedex_index::RowBatch;
 
@@ -19,9 +16,6 @@ use crate::refine_file::{
 };
 use crate::segment_files::REFINE_FILE_PREFIX;
 use crate::vectors::VectorColumn;
-
-/// The windows that are read while one is used. They are mostly on different servers.
-pub const PREFETCHED_WINDOW_COUNT: usize = 2;
 
 /// Consecutive rows that one refine file has, or will have.
 struct Piece<'a> {
@@ -40,14 +34,6 @@ fn read_pieces(step: Step<'_>, pieces: &[Piece<'_>]) -> Result<Option<Vec<Bytes>
         Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Ok(None),
         contents => contents.map(Some),
     }
-}
-
-fn join_read<T>(step: Step<'_>, read: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
-    let (mut read, mut outcome) = (Some(read), None);
-    let wait = &mut || outcome = read.take().map(ScopedJoinHandle::join);
-    step.context.files().wait_for_prefetch(wait)?;
-    let outcome = outcome.expect("wait_for_prefetch calls wait once");
-    outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 pub struct RefineScan<'a> {
@@ -76,21 +62,13 @@ impl<'a> RefineScan<'a> {
         let (step, record_bytes) = (self.step, self.record_bytes);
         let pieces = self.split_slices(slices);
         let count_bytes = |piece: &Piece<'_>| (piece.slice.offsets.len() * record_bytes) as u64;
-        let mut windows = split_by_bytes(&pieces, step.plan.window_bytes, count_bytes);
-        let Some(first_window) = windows.next() else {
-            return Ok(());
-        };
-        thread::scope(|scope| {
-            let mut reads = windows.map(|it| (it, scope.spawn(move || read_pieces(step, it))));
-            let mut started = VecDeque::from_iter(reads.by_ref().take(PREFETCHED_WINDOW_COUNT));
-            let stored = read_pieces(step, first_window)?;
-            self.scan_window(first_window, stored, columns, &mut visit)?;
-            while let Some((window, read)) = started.pop_front() {
-                started.extend(reads.next());
-                self.scan_window(window, join_read(step, read)?, columns, &mut visit)?;
-            }
-            Ok(())
-        })
+        visit_with_read_ahead(
+            step.context.files(),
+            split_by_bytes(&pieces, step.plan.window_bytes, count_bytes),
+            READ_AHEAD_WINDOW_COUNT,
+            |window| read_pieces(step, window),
+            |window, stored| self.scan_window(window, stored, columns, &mut visit),
+        )
     }
 
     /// `stored` is the result of [`read_pieces`].

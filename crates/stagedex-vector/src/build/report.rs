@@ -20,6 +20,23 @@ pub struct ShuffleReport {
     pub neighbors: Neighbors,
 }
 
+impl ShuffleReport {
+    /// The inputs have consecutive rows.
+    pub fn merge_inputs(step: Step<'_>) -> Result<Self> {
+        let mut merged = Self::default();
+        step.visit_input_values(|report: Self| {
+            merged.record_files.extend(report.record_files);
+            merged.rows.append(report.rows);
+            merged.neighbors.merge(report.neighbors);
+        })?;
+        Ok(merged)
+    }
+
+    pub fn write(&self, step: Step<'_>) -> Result<FileRef> {
+        step.write_value("shuffle-report", self)
+    }
+}
+
 /// Partition files of one shard. File numbers in `lists` are indexes into `files`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PartitionFiles {

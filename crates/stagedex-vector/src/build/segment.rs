@@ -45,12 +45,8 @@ pub fn create_empty_segment(plan: &Plan) -> TaskOutput {
 /// Merges the reports of one shard's shuffle tasks. It outputs the [`Neighbors`], a [`SurveyPlan`] and
 /// the rest of the report, and the number of vectors as its metadata.
 pub fn collect_rows(step: Step<'_>) -> Result<TaskOutput> {
-    let (mut merged, mut neighbors) = (ShuffleReport::default(), Neighbors::default());
-    step.visit_input_values(|report: ShuffleReport| {
-        merged.record_files.extend(report.record_files);
-        merged.rows.append(report.rows);
-        neighbors.merge(report.neighbors);
-    })?;
+    let mut merged = ShuffleReport::merge_inputs(step)?;
+    let neighbors = std::mem::take(&mut merged.neighbors);
     Ok(TaskOutput {
         files: vec![
             step.write_value("neighbors", &neighbors)?,

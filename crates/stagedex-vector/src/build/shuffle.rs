@@ -126,9 +126,7 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
         .map(NeighborSearch::finish)
         .unwrap_or_default();
     let mut output = writer.into_output(excluded_rows);
-    output
-        .files
-        .insert(0, step.write_value("shuffle-report", &report)?);
+    output.files.insert(0, report.write(step)?);
     output.files.extend(report.record_files);
     output.derived_files = refine_scan.written_files.unwrap_or_default();
     Ok(output)

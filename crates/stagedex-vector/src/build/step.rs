@@ -14,7 +14,7 @@ use stagedex_index::TaskContext;
 use super::plan::Plan;
 use super::sample::HeldOutRows;
 use super::{
-    copy_marks, exchange, partition, report, sample, segment, shuffle, single_task, train,
+    copy_marks, exchange, partition, report, sample, segment, shuffle, single_task, survey, train,
 };
 use crate::model::VectorModel;
 
@@ -51,6 +51,10 @@ pub enum TaskKind {
         section: u32,
     },
     MergeMarks,
+    /// Merges the reports of consecutive shuffle tasks, for [`Self::CollectRows`].
+    MergeShuffleReports,
+    /// Orders the partitions for each calibration query, while the shuffle runs.
+    PlanRoutes,
 }
 
 /// A task's dependencies are its inputs, if it has any, the task that trained what it uses, and
@@ -75,7 +79,7 @@ pub struct Step<'a> {
     /// The latest model, unless the plan has a base model, and then the held-out rows.
     pub trained: Option<&'a TaskOutput>,
     /// The outputs of [`TaskKind::CollectRows`]: that of the task's shard or, if the last tasks
-    /// calibrate, those of all shards.
+    /// calibrate, those of all shards. That task itself has the output of [`TaskKind::PlanRoutes`].
     pub side_inputs: &'a [Arc<TaskOutput>],
     /// For [`TaskKind::Calibrate`], the outputs of its shard's partition tasks.
     pub partition_outputs: &'a [Arc<TaskOutput>],
@@ -101,6 +105,12 @@ impl Step<'_> {
             TaskKind::MergeMarks => copy_marks::merge_marks(self),
             TaskKind::MergeReports => report::Report::merge_inputs(self)?
                 .write(self)
+                .map(create_output),
+            TaskKind::MergeShuffleReports => report::ShuffleReport::merge_inputs(self)?
+                .write(self)
+                .map(create_output),
+            TaskKind::PlanRoutes => self
+                .write_value("routes", &survey::plan_routes(self)?)
                 .map(create_output),
             TaskKind::CollectRows => segment::collect_rows(self),
             TaskKind::Calibrate => segment::finish_segment(self),

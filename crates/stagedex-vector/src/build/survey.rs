@@ -84,52 +84,55 @@ fn prepare_queries<'a>(step: Step<'_>, model: &'a VectorModel) -> Result<Vec<Pre
         .collect())
 }
 
+/// Returns [`SurveyPlan::routes`], which depend only on the model and the queries.
+pub fn plan_routes(step: Step<'_>) -> Result<Vec<Vec<RouteSample>>> {
+    let model = &step.open_model()?;
+    let route_length = MAX_SURVEYED_RANK.max(model.partition_count() / 10);
+    let mut routes = Vec::new();
+    for query in &prepare_queries(step, model)? {
+        step.context.report_progress()?;
+        let mut order = PartitionOrder::new(query, route_length, Vec::new());
+        let route = order.get_nearest(route_length).to_vec();
+        let (mut samples, mut start) = (Vec::new(), 0);
+        while start < route.len() {
+            let end = route
+                .len()
+                .min(start + 1 + (RANK_RESOLUTION * start as f32) as usize);
+            let max_scores = if end == model.partition_count() {
+                [f32::INFINITY; 2]
+            } else {
+                order.get_max_scores(end)
+            };
+            samples.push(RouteSample {
+                partition: route[start.midpoint(end)],
+                end_rank: end as u32,
+                max_scores,
+            });
+            start = end;
+        }
+        routes.push(samples);
+    }
+    Ok(routes)
+}
+
 impl SurveyPlan {
     /// `neighbors` are those in the task's shard.
     pub fn new(step: Step<'_>, neighbors: &Neighbors) -> Result<Self> {
-        let mut plan = Self::default();
         if neighbors.0.is_empty() {
-            return Ok(plan);
+            return Ok(Self::default());
         }
-        let model = &step.open_model()?;
-        let route_length = MAX_SURVEYED_RANK.max(model.partition_count() / 10);
-        for ((query, neighbors), index) in prepare_queries(step, model)?
-            .iter()
-            .zip(&neighbors.0)
-            .zip(0..)
-        {
-            step.context.report_progress()?;
-            plan.rows.extend(
-                neighbors
-                    .nearest
-                    .iter()
-                    .chain(&neighbors.planted)
-                    .map(|it| (it.row, index)),
-            );
-            let mut order = PartitionOrder::new(query, route_length, Vec::new());
-            let route = order.get_nearest(route_length).to_vec();
-            let (mut samples, mut start) = (Vec::new(), 0);
-            while start < route.len() {
-                let end = route
-                    .len()
-                    .min(start + 1 + (RANK_RESOLUTION * start as f32) as usize);
-                let max_scores = if end == model.partition_count() {
-                    [f32::INFINITY; 2]
-                } else {
-                    order.get_max_scores(end)
-                };
-                samples.push(RouteSample {
-                    partition: route[start.midpoint(end)],
-                    end_rank: end as u32,
-                    max_scores,
-                });
-                start = end;
-            }
-            plan.routes.push(samples);
+        let mut rows = Vec::new();
+        for (neighbors, index) in neighbors.0.iter().zip(0..) {
+            let neighbors = neighbors.nearest.iter().chain(&neighbors.planted);
+            rows.extend(neighbors.map(|it| (it.row, index)));
         }
-        plan.rows.sort_unstable();
-        plan.rows.dedup();
-        Ok(plan)
+        rows.sort_unstable();
+        rows.dedup();
+        let routes = match step.side_inputs.first() {
+            Some(planned) => step.read_value(&planned.files[0])?,
+            None => plan_routes(step)?,
+        };
+        Ok(Self { routes, rows })
     }
 }
 
