@@ -5,7 +5,7 @@ import json
 import pytest
 import stagedex
 import urllib3
-from harness import TABLE, create_products, wait_for
+from harness import TABLE, create_products, poll_until, require_condition, wait_for
 from stagedex import TextIndex
 
 SECRET = "secret4711"
@@ -120,3 +120,24 @@ def test_parts_of_a_query_add_up_to_its_duration_in_the_log_and_the_metrics(test
     assert seconds == pytest.approx(sum(parts_ms.values()) / 1000)
     task_seconds = node.sum_metric("task_part_seconds_total", 'part="compute"')
     assert task_seconds == pytest.approx(parts_ms["compute"] / 1000)
+
+
+def check_unanswered_queries(coordinator, node, reporting_node):
+    """Assert that `reporting_node` counts the queries that fail while `node` is paused."""
+    node.create_table(create_products(0, 10))
+    coordinator.send_query(limit=1).require_success()
+    node.pause()
+    statuses = [coordinator.send_query(limit=1, timeout_ms=500).status for _ in range(5)]
+    node.resume()
+    require_condition(statuses == [503] * 5, f"five failures, got {statuses}")
+
+    def count_failures():
+        intervals = reporting_node.get_body("/v1/cluster/queries")["intervals"]
+        return sum(interval["failed_count"] for interval in intervals)
+
+    assert poll_until(lambda: count_failures() == 5, 12)
+
+
+def test_history_counts_queries_that_the_coordinator_could_not_forward(testbed):
+    node = testbed.start_cluster()
+    check_unanswered_queries(testbed.coordinator, node, testbed.coordinator)

@@ -85,10 +85,7 @@ pub(crate) async fn run(args: CoordinatorArgs) -> Result<()> {
         ..CoordinatorOptions::new(url, settings, Arc::new(IndexPlanner))
     };
     let coordinator = Coordinator::start(store.clone(), options)?;
-    let queries = QueryService::Remote(QueryForwarder {
-        peers: peers.clone(),
-        client: client.clone(),
-    });
+    let queries = QueryService::Remote(QueryForwarder::new(peers.clone(), client.clone()));
     let monitor = CoordinatorMonitor {
         store: store.clone(),
         coordinator: coordinator.clone(),

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use stagedex_tier::{Health, NodeDescription, ShardState};
 use utoipa_axum::routes;
 
-use super::{NodeRouter, NodeState};
+use super::{NodeRouter, NodeState, QueryService};
 use crate::api::{
     CleanupRequest, CleanupResponse, ClusterStatus, NodeHealth, QueryHistory, QueryNodeDescription,
     ShardDescription, ShardLoadState,
@@ -62,6 +62,9 @@ async fn get_query_history(node: NodeState) -> ApiResult<Json<QueryHistory>> {
             Ok(history) => histories.push(history),
             Err(_) => unreachable_nodes.push(url),
         }
+    }
+    if let QueryService::Remote(forwarder) = &node.queries {
+        histories.extend(forwarder.get_unanswered_history());
     }
     Ok(Json(merge_histories(
         &histories,

@@ -197,7 +197,7 @@ fn check_response(url: &str, response: &Bytes) -> Result<Bytes> {
     strip_checksum(response).map_err(|error| error.with_context(url))
 }
 
-fn decode_result(url: &str, response: &[u8]) -> Result<Bytes> {
+pub(super) fn decode_result(url: &str, response: &[u8]) -> Result<Bytes> {
     // Another program may have the address of a node that has exited.
     codec::decode::<Result<Bytes>>(response)
         .map_err(|error| Error::unavailable(format!("{url} is not a Stagedex node: {error}")))?

@@ -1,7 +1,8 @@
 //! Requests to query nodes: the tier's protocol, and the queries that a coordinator forwards.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use axum::Router;
@@ -13,17 +14,17 @@ use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result, codec, memory};
+use stagedex_core::{Environment, Error, Result, SystemEnvironment, codec, memory};
 use stagedex_query::{QueryEngine, QueryError};
 use stagedex_search::{OutputFormat, QueryOutput};
 use stagedex_tier::{Peers, Transport};
 
 use super::checksum::append_checksum;
-use super::node_client::{encode_result, read_message};
+use super::node_client::{decode_result, encode_result, read_message};
 use super::peer_socket::{PEER_PATH, PeerSockets, accept_peer};
 use super::{LeaderClient, NodeClient};
 use crate::api::QueryResponse;
-use crate::api::{QueryRequest, VerifyRequest, VerifyResponse};
+use crate::api::{ErrorCode, QueryRequest, VerifyRequest, VerifyResponse};
 use crate::http::{ApiError, ApiResult, get_request_id};
 use crate::query_log::{NodeHistory, QueryLog};
 
@@ -188,10 +189,25 @@ async fn answer_forwarded_request(
 /// Sends a coordinator's queries to the query nodes.
 pub(crate) struct QueryForwarder {
     pub peers: Arc<Peers>,
-    pub client: NodeClient,
+    client: NodeClient,
+    /// The queries that failed without a response from any node. A node counts those that it answers.
+    unanswered_history: parking_lot::Mutex<Option<NodeHistory>>,
 }
 
 impl QueryForwarder {
+    pub fn new(peers: Arc<Peers>, client: NodeClient) -> Self {
+        Self {
+            peers,
+            client,
+            unanswered_history: Default::default(),
+        }
+    }
+
+    /// Returns `None` if a node has answered every query.
+    pub fn get_unanswered_history(&self) -> Option<NodeHistory> {
+        self.unanswered_history.lock().clone()
+    }
+
     pub async fn run_query(
         &self,
         table: String,
@@ -205,8 +221,22 @@ impl QueryForwarder {
             request: Box::new(request),
             format,
         };
-        let forward = self.forward_request(request, timeout.mul_f64(HEDGE_TIMEOUT_FRACTION));
+        let (start_time, has_response) = (Instant::now(), AtomicBool::new(false));
+        let hedge_delay = timeout.mul_f64(HEDGE_TIMEOUT_FRACTION);
+        let forward = self.forward_request(request, hedge_delay, &has_response);
         let result = tokio::time::timeout(timeout, forward).await;
+        if !has_response.load(Ordering::Relaxed) {
+            let (unix_time, mut history) = (
+                SystemEnvironment.get_unix_time(),
+                self.unanswered_history.lock(),
+            );
+            let history = history.get_or_insert_with(|| NodeHistory::new(unix_time));
+            history.record_query(
+                unix_time,
+                start_time.elapsed(),
+                Some(ErrorCode::Unavailable),
+            );
+        }
         let milliseconds = timeout.as_millis();
         result.map_err(|_| {
             Error::unavailable(format!("the query exceeded timeout_ms {milliseconds}"))
@@ -219,18 +249,26 @@ impl QueryForwarder {
         request: VerifyRequest,
     ) -> Result<VerifyResponse> {
         let request = ForwardedRequest::Verify(table, request);
-        self.forward_request(request, Duration::MAX).await
+        self.forward_request(request, Duration::MAX, &AtomicBool::default())
+            .await
     }
 
+    /// Sets `has_response` once any node has responded, even with an error.
     async fn forward_request<T: DeserializeOwned>(
         &self,
         request: ForwardedRequest,
         hedge_delay: Duration,
+        has_response: &AtomicBool,
     ) -> Result<T> {
         let message = &Bytes::from(serde_json::to_vec(&request).map_err(Error::internal)?);
         let send = |url: String| {
             let (client, message) = (&self.client, message.clone());
-            async move { client.call_route(&url, FORWARD_PATH, message).await }.boxed()
+            async move {
+                let response = client.send_message(&url, FORWARD_PATH, message).await?;
+                has_response.store(true, Ordering::Relaxed);
+                decode_result(&url, &response)
+            }
+            .boxed()
         };
         codec::decode(&self.peers.forward_request(hedge_delay, &send).await?)
     }
