@@ -14,10 +14,20 @@ The repair also fenced forwarded writes before it raised the transaction counter
 
 Since a checkpoint now shows that a name was used, the manual's steps to discard a table also delete `checkpoints/TABLE/`. A second independent test by a model found that omission.
 
-**Rejected.** Asking for `--manifest` whenever such a transaction exists: any running write has that form, and the operator would have one candidate to choose from. Skipping a billion version numbers in every repair: the bound on column ids grows with that distance.
+**Rejected.** Asking for `--manifest` whenever such a transaction exists: any running write has that form, and the operator would have one candidate to choose from.
 
-**Left.** A commit after the last one with a file, which has no file itself and whose manifest is lost, leaves no evidence. Its number can be assigned again. Every repair of a lost head now states that such a commit would be lost. The files of a build or an import without a manifest are not kept.
+**A commit without any evidence.** A last commit that wrote no file, and whose manifest was lost, still had its number assigned again.
 
-**Tests.** table: `repair_losses.rs`. `test_repair_does_not_reuse_the_number_of_a_lost_commit_without_a_file` is expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Such a commit writes a marker or the watermark | It costs those commits a write, and a loss of all recent objects takes the marker too. |
+| Skip a billion numbers, like the other counters | The repair's count of lost versions, and the history of a `replace`, iterate over the gap. |
+| **Skip a million numbers in each repair of a lost head** | Chosen. It is 17 minutes of 1,000 commits a second, all without a trace. |
 
-**Cost.** A repair skips a version number for each write that was running, and keeps its files for `--version-retention`. Release 0.5.0 neither writes nor sweeps the table during that time.
+The margin was first rejected because the bound on column ids grows by 2,048 for each version, and would overflow. `subtract_margins` now leaves it out of that bound, so a later restore across the gap still works.
+
+**Left.** Nothing can name such a commit, so every repair of a lost head states that it would be lost. If the head and all objects of a repair are lost again, the next repair assigns the same numbers. The files of a build or an import without a manifest are not kept.
+
+**Tests.** table: `repair_losses.rs`; `test_repair_does_not_reuse_the_number_of_a_lost_commit_without_a_file`. Tests that name the version after a repair now add the margin.
+
+**Cost.** A repair of a head skips a million version numbers, and one for each write that was running, and keeps its files for `--version-retention`. Release 0.5.0 neither writes nor sweeps the table during that time.

@@ -202,6 +202,10 @@ async fn expire_build(term: &Term, build: &OpenBuild, timeout: Duration) -> Infa
         remaining_time = retry_until_available(environment, measure)
             .await
             .unwrap_or(timeout);
+        // The store's clock may have stepped forward, so the leaders' clocks must confirm the age.
+        let staging_time = Duration::from_millis(staging.timestamp_ms);
+        let elapsed = environment.get_unix_time().saturating_sub(staging_time);
+        remaining_time = remaining_time.max(timeout.saturating_sub(elapsed));
     }
     environment.sleep(remaining_time).await;
     let update = StagingUpdate::Expire {

@@ -165,20 +165,24 @@ impl Peers {
         if peer.is_replaced() {
             return Ok(Duration::ZERO);
         }
-        let (write_time, validity) = match self.decode_record(path).await? {
+        let (elapsed, validity) = match self.decode_record(path).await? {
             Ok(None) => return Ok(Duration::ZERO),
             Ok(Some(record)) if record.has_loopback_url && peer.probe_vacancy().await => {
                 return Ok(Duration::ZERO);
             }
-            Ok(Some(record)) => (record.write_time, record.validity),
-            Err(_) => (Duration::ZERO, self.estimate_validity()),
+            // The store's clock may have stepped forward, and that of `peer` may be ahead of this node's.
+            Ok(Some(record)) => {
+                let unix_time = self.environment().get_unix_time();
+                let elapsed = unix_time.saturating_sub(record.write_time);
+                let unchanged_time = peer.measure_unchanged_time(path, record.write_time);
+                (elapsed.max(unchanged_time), record.validity)
+            }
+            Err(_) => {
+                let modified_time = self.store.read_modified_time(path).await?;
+                let elapsed = peer.measure_unchanged_time(path, modified_time.unwrap_or_default());
+                (elapsed, self.estimate_validity())
+            }
         };
-        // The store's clock may have stepped forward, and that of `peer` may be ahead of this node's.
-        let elapsed = self
-            .environment()
-            .get_unix_time()
-            .saturating_sub(write_time);
-        let elapsed = elapsed.max(peer.measure_unchanged_time(path, write_time));
         let remaining_time = self.measure_validity(path, validity).await?;
         Ok(remaining_time.max(validity.saturating_sub(elapsed)))
     }

@@ -3,7 +3,7 @@
 import contextlib
 
 import pyarrow as pa
-from harness import IMPORT_PREFIX, encode_parquet, poll_until, require_condition, wait_for
+from harness import IMPORT_PREFIX, encode_parquet, require_condition, wait_for
 from stagedex import ScalarIndex, StagedexError, TextIndex
 
 from . import mark_known_issue
@@ -66,21 +66,3 @@ def test_head_does_not_grow_while_an_import_is_staged(testbed, node):
         head_sizes.append(len(testbed.read_object("data/heads/products")))
     # The head also holds recent versions, until they move to the archive.
     assert min(head_sizes[-300:]) < min(head_sizes[200:500]) + 1000
-
-
-@mark_known_issue("L115: a new leader measures staged_timeout_ms on the store's clock alone")
-def test_staged_build_survives_a_forward_step_of_the_store_clock(testbed):
-    coordinator = testbed.start_coordinator("--lease-timeout=2s", store_proxy=True)
-    testbed.start_worker()
-    table = create_table(coordinator)
-    job = wait_until_staged(table.rebuild_indexes(publish="manual"))
-    coordinator.stop()
-
-    def postdate_clock(request):
-        reply = request.forward()
-        reply.headers["last-modified"] = "Fri, 01 Jan 2100 00:00:00 GMT"
-        return reply
-
-    coordinator.store_proxy.intercept_requests("HEAD", "/clock", postdate_clock)
-    coordinator.start().wait_until_ready()
-    assert not poll_until(lambda: job.status()["state"] == "aborted", 10)

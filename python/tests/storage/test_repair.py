@@ -11,6 +11,7 @@ from harness import EXECUTABLE, REPOSITORY, TABLE, list_paths, require_condition
 from .test_damage import TABLE_PREFIX, restart_after_change
 
 HEAD_KEY = f"data/heads/{TABLE}"
+VERSION_MARGIN = 1_000_000
 
 
 def run_repair(node, *flags):
@@ -38,7 +39,8 @@ def test_table_with_a_damaged_head_is_repaired_read_and_dropped(testbed, node):
     refusal = run_repair(node)
     assert refusal.returncode != 0
     assert manifest in refusal.stderr
-    assert "Repaired the table at version 4" in run_repair(node, "--manifest", manifest).stdout
+    output = run_repair(node, "--manifest", manifest).stdout
+    assert f"Repaired the table at version {4 + VERSION_MARGIN}" in output
 
     assert table.add([{"id": 2}], idempotency_key="second")["version"] == 3
     assert list_ids(node, version=2) == [1]
@@ -103,7 +105,7 @@ def test_head_of_an_earlier_format_is_repaired(testbed, format_version):
     assert not newest["is_committed"]
     report = connection.repair_table("catalog", manifest=newest["manifest"])
     # The fixture has an open append with files. It and the two before it may have committed.
-    assert report["version"] == newest["version"] + 4
+    assert report["version"] == newest["version"] + 4 + VERSION_MARGIN
     assert any("earlier versions" in loss for loss in report["losses"])
     node.send_post("/v1/cleanup", {}).require_success()
     table = connection.open_table("catalog")
@@ -157,3 +159,21 @@ def test_node_refuses_an_older_head_than_it_has_seen(testbed, node):
     testbed.write_object(HEAD_KEY, older_head)
     response = node.send_query(consistency="strong")
     assert (response.status, response.get_error_code()) == (503, "damaged_file")
+
+
+def test_repair_does_not_reuse_the_number_of_a_lost_commit_without_a_file(testbed, node):
+    table = node.create_table([{"id": 1}], auto_index=False)
+    earlier_keys = set(testbed.list_objects(f"data/tables/{TABLE}"))
+    column = {"name": "brand", "type": "string"}
+    lost_version = node.send_post("columns", column).require_success()["version"]
+
+    def delete_last_commit():
+        later_keys = set(testbed.list_objects(f"data/tables/{TABLE}")) - earlier_keys
+        for key in [*later_keys, f"data/heads/{TABLE}"]:
+            testbed.open_bucket().delete_file(key)
+
+    restart_after_change(testbed, node, delete_last_commit)
+    connection = node.connect()
+    candidates = connection.repair_table(table.name, dry_run=True)["candidates"]
+    manifest = candidates[0]["manifest"] if candidates else None
+    assert connection.repair_table(table.name, manifest=manifest)["version"] > lost_version

@@ -5,7 +5,7 @@ import subprocess
 
 import pyarrow.parquet as pq
 import pytest
-from harness import create_products, start_cluster, wait_until
+from harness import create_products, poll_until, start_cluster, wait_until
 from stagedex import (
     BuildError,
     ConflictError,
@@ -169,4 +169,23 @@ def test_staged_build_survives_its_leader(testbed):
     leader.stop()
     assert list_keys(table.search("word7").staged_build(job.build_id)) == [7]
     testbed.start_coordinator()
+    assert job.publish()["state"] == "committed"
+
+
+def test_staged_build_survives_a_forward_step_of_the_store_clock(testbed):
+    coordinator = testbed.start_coordinator("--lease-timeout=2s", store_proxy=True)
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 100))
+    job = table.create_index(TextIndex("title"), publish="manual")
+    job.wait()
+    coordinator.stop()
+
+    def postdate_clock(request):
+        reply = request.forward()
+        reply.headers["last-modified"] = "Fri, 01 Jan 2100 00:00:00 GMT"
+        return reply
+
+    coordinator.store_proxy.intercept_requests("HEAD", "/clock", postdate_clock)
+    coordinator.start().wait_until_ready()
+    assert not poll_until(lambda: job.status()["state"] == "aborted", 10)
     assert job.publish()["state"] == "committed"

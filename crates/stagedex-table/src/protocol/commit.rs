@@ -187,7 +187,8 @@ impl Head {
     pub fn substitute_latest(&self, source: &Manifest) -> Option<Manifest> {
         let version = self.latest?.id;
         let mut schema = Schema::clone(&source.schema);
-        let id_count = (version.number - source.version.number + 1) * MAX_COLUMN_IDS_PER_VERSION;
+        let version_count = self.subtract_margins(version.number - source.version.number) + 1;
+        let id_count = version_count * MAX_COLUMN_IDS_PER_VERSION;
         let next_column_id = i32::try_from(u64::from(schema.next_column_id) + id_count).ok()?;
         schema.next_column_id = next_column_id as u32;
         Some(Manifest {

@@ -6,6 +6,18 @@ use super::head::LONG_LEASE_FEATURE;
 use crate::{Head, Manifest, VersionRecord};
 
 impl Head {
+    /// More commits than a table has between two checkpoints. A commit may leave no object but its
+    /// manifest, which can be lost with the head, so a repair skips this many version numbers.
+    pub const VERSION_MARGIN: u64 = 1_000_000;
+
+    /// Returns how many of `number_count` consecutive version numbers are not the margins of repairs.
+    pub(crate) fn subtract_margins(&self, number_count: u64) -> u64 {
+        match self.repair_id {
+            Some(_) => number_count % Self::VERSION_MARGIN,
+            None => number_count,
+        }
+    }
+
     /// Makes `record` the latest version, and returns its manifest, which has the content of `source`.
     /// Returns `None` like [`Self::substitute_latest`].
     pub(crate) fn publish_copy(

@@ -30,7 +30,8 @@ pub struct Staging {
     pub change_file: FileRef,
     /// The first `change_file`. A later leader counts the timeout from the store's timestamp of it.
     pub first_change_path: Arc<str>,
-    /// The leader's wall-clock time at that swap, in milliseconds since the Unix epoch, for display only.
+    /// The leader's wall-clock time at that swap, in milliseconds since the Unix epoch. It must
+    /// confirm that age.
     pub timestamp_ms: u64,
     pub is_published: bool,
 }

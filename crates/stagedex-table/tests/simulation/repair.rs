@@ -120,7 +120,8 @@ fn head_with_a_current_checkpoint_is_repaired_without_a_choice() {
             }
             assert_eq!(cluster.plan_repair().await.state, RepairState::Repairable);
             // The open append has a file, so it may have committed version 42.
-            assert_eq!(cluster.repair_table(None).await.version, Some(43));
+            let version = cluster.repair_table(None).await.version;
+            assert_eq!(version, Some(43 + Head::VERSION_MARGIN));
             assert_eq!(cluster.count_versions().await, 42);
             assert!(cluster.get_head().is_closed(without_files));
             assert_eq!(
@@ -200,7 +201,7 @@ fn manifest_of_a_delayed_swap_needs_a_choice_and_its_ids_are_not_reused() {
             );
         }
         let report = cluster.repair_table(Some(latest.manifest)).await;
-        assert_eq!(report.version, Some(5));
+        assert_eq!(report.version, Some(5 + Head::VERSION_MARGIN));
         assert!(
             report.losses.concat().contains("after version 3"),
             "{report:?}"
@@ -259,7 +260,7 @@ fn damaged_last_manifest_needs_a_choice_and_its_ids_are_not_reused() {
                     .repair_table(Some(report.candidates[0].manifest))
                     .await
                     .version,
-                Some(5)
+                Some(5 + Head::VERSION_MARGIN)
             );
             assert!(cluster.get_head().next_fragment_id >= head.next_fragment_id);
             // A retained version with a damaged manifest stops the sweep until it expires.

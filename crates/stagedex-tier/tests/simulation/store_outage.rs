@@ -248,3 +248,24 @@ fn record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps() {
         assert_eq!(unconfirmed_urls, [].into());
     });
 }
+
+#[test]
+fn damaged_record_of_a_cut_off_node_lasts_for_its_validity_despite_a_forward_step() {
+    run_scenario(async |cluster, _| {
+        let (simulation, cut_off) = (&cluster.simulation, cluster.get_node(0));
+        cut_off.node.set_nodes_reachable(false);
+        cut_off.node.set_store_reachable(false);
+        let directory = format!("{DEFAULT_TIER_DIRECTORY}/nodes");
+        for object in simulation.store().list(&directory).await.unwrap() {
+            simulation.object_store().corrupt_object(&object.path);
+        }
+        simulation.object_store().set_clock_offset(3600 * SECOND);
+        let peers = cluster.get_node(1).tier.peers().clone();
+        peers.set_settings(stagedex_table::Settings::default());
+        let unconfirmed_urls = peers.confirm_drop(TABLE, 60 * SECOND).await.unwrap();
+        assert!(cut_off.tier.peers().is_registered());
+        assert_eq!(unconfirmed_urls.len(), 1);
+        let unconfirmed_urls = peers.confirm_drop(TABLE, 400 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed_urls, [].into());
+    });
+}

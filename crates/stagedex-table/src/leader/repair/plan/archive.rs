@@ -37,6 +37,7 @@ impl Planner<'_> {
             .chain(self.base.long_lease_serials.iter().cloned().flatten())
             .chain(self.list_later_serials());
         let lost_count = expected.filter(|serial| !serials.contains(serial)).count();
+        let lost_count = self.head.subtract_margins(lost_count as u64);
         if lost_count > 0 {
             self.report.losses.push(format!(
                 "up to {lost_count} earlier versions, which count as expired"

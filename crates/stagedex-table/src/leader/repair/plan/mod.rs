@@ -49,10 +49,6 @@ pub(super) async fn plan_repair(
     let context = &table.context;
     head.fence(context.epoch, context.leader_id, context.settings.pin_ttl)?;
     head.has_watermark = context.store.updates_missing_keys();
-    head.repair_id = Some(ObjectId {
-        sequence: head.sequence,
-        ..objects.generate_id()
-    });
     report.version = head.latest.map(|latest| latest.id.number);
     Ok((report, Some((head, objects))))
 }
@@ -106,6 +102,11 @@ impl<'a> Planner<'a> {
             let repairs = ids.filter(|&&id| id.sequence > base.sequence && inventory.is_repair(id));
             head.sequence = object_sequence + COUNTER_MARGIN * (repairs.count() as u64 + 1);
         }
+        let objects = NewObjects::new(object_sequence, table.metadata.store.environment().clone());
+        head.repair_id = Some(ObjectId {
+            sequence: head.sequence,
+            ..objects.generate_id()
+        });
         Self {
             table,
             diagnosis,
@@ -113,7 +114,7 @@ impl<'a> Planner<'a> {
             base,
             committed: committed.collect(),
             records,
-            objects: NewObjects::new(object_sequence, table.metadata.store.environment().clone()),
+            objects,
             head,
             report: RepairReport {
                 state: RepairState::Repairable,
@@ -204,7 +205,7 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    /// Commits a copy of `source` as the version `serial`. Query nodes may have cached a later version
+    /// Commits a copy of `source` as the version `serial`, plus the margin. Query nodes may have cached a later version
     /// than `source`, so neither its serial nor its fragment ids are assigned again.
     fn publish_source(
         &mut self,
@@ -226,7 +227,7 @@ impl<'a> Planner<'a> {
         let version = VersionRecord {
             id: VersionId {
                 incarnation,
-                number: serial - incarnation + 1,
+                number: serial - incarnation + 1 + Head::VERSION_MARGIN,
             },
             operation: Operation::Restore,
             build_id: None,
@@ -263,10 +264,10 @@ impl<'a> Planner<'a> {
             details: Default::default(),
         };
         StoredManifest::encode(commit, manifest, None, &mut self.objects);
-        if version.id.number > number + 1 {
+        let last_number = serial - incarnation;
+        if last_number > number {
             self.report.losses.push(format!(
-                "any write that committed after version {number}, as a version up to {}",
-                version.id.number - 1
+                "any write that committed after version {number}, as a version up to {last_number}"
             ));
         }
         let loss =
