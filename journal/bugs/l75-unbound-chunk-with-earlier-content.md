@@ -15,6 +15,8 @@ Found by an independent test by a model.
 | The predecessor has the same write id | It is swept with its version, and a query would have to read earlier versions to find it. |
 | The deletion file is unreferenced | So are the files of aborted deletes, and only a listing shows it. |
 | The outcome's `row_count` | It expires after two hours. |
+| The envelope's write id | 0.3.0 drew it and the nonce of the chunk's id independently. |
+| The `sequence` in the chunk's id is that of the delete | The content has no sequence, and an append that completes a chunk's range also writes that content under a new id. Only an unexpired record says which operation a sequence had. |
 | The chunk's timestamp is later than the manifest's | A backup copies objects in any order. |
 | Rewrite all chunks at the upgrade | It would bind wrong content for good, as in [H68](h68-hash-of-an-unconfirmed-chunk.md). |
 
