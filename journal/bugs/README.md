@@ -101,7 +101,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L112 | A commit publishes a file that was lost while its build waited | Fixed | [1](l112-files-lost-while-a-build-waits.md) |
 | L113 | A repair drops commits silently | Fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
-| L115 | A forward step of the store's clock frees keys and versions | Partly fixed | [1](l115-forward-step-of-the-store-clock.md) |
+| L115 | A forward step of the store's clock frees keys and versions | Fixed | [1](l115-forward-step-of-the-store-clock.md) |
 | L116 | A store that restarted empty accepts writes | Fixed | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
 | L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
 | L118 | A skipped row widens its columns | Partly fixed | [1](l118-skipped-row-widens-columns.md) |

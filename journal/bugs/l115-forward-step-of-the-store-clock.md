@@ -17,10 +17,10 @@ Found by an independent test by a model.
 
 A second independent test by a model found the keys of table creations missed: a step of 25 hours freed them. Their records now have the node's time too, which an expiry reads. Any node expires them by its own wall clock, so a step of that and the store's together still frees them, as it does the records of 0.5.0 after a step of the store's alone.
 
-A new leader measured `staged_timeout_ms` on the store's clock alone, and now also requires it of the time that the staging recorded. A damaged record of a known query node has no time, so it now expires only after this process has seen it unchanged for its validity.
+A new leader measured `staged_timeout_ms` on the store's clock alone, and now also requires it of the time that the staging recorded. A damaged record of a query node has no time, so it now expires only after this process has seen it unchanged for its validity.
 
-**Left.** A step of the store's and the coordinators' clocks together, with a change of leader, looks exactly like downtime. The damaged record of a node that this process has never reached is still measured on the store's clock alone; it needs the same watch, for each path.
+**Left.** A step of the store's and the coordinators' clocks together, with a change of leader, looks exactly like downtime.
 
-**Tests.** table: `clock_steps.rs`; tier: `record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps`, `damaged_record_of_a_cut_off_node_lasts_for_its_validity_despite_a_forward_step`; stagedex: `key_is_bound_until_it_expires`; `test_staged_build_survives_a_forward_step_of_the_store_clock`.
+**Tests.** table: `clock_steps.rs`; tier: `record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps`, `damaged_record_of_a_cut_off_node_lasts_for_its_validity_despite_a_forward_step`, `unreadable_record_of_an_unknown_node_outlasts_a_forward_step`; stagedex: `key_is_bound_until_it_expires`; `test_staged_build_survives_a_forward_step_of_the_store_clock`.
 
-**Cost.** If a leader's clock is behind its predecessor's, an expiry is late by that difference, and at most until it has watched the whole age itself. The archive record has one more entry for each chunk of outcomes.
+**Cost.** If a leader's clock is behind its predecessor's, an expiry is late by that difference, and at most until it has watched the whole age itself. A new process waits for the whole validity of a damaged record before it confirms a drop. The archive record has one more entry for each chunk of outcomes.

@@ -47,6 +47,8 @@ pub struct Peers {
     pub(crate) changed: Notify,
     /// When the last write of this node's record expires. `None` once the node has deregistered.
     pub(crate) registration_deadline: Mutex<Option<Duration>>,
+    /// The timestamp of each unreadable record of an unknown node, and when it was first read.
+    pub(crate) unreadable_record_times: Mutex<BTreeMap<String, (Option<Duration>, Duration)>>,
     /// The suffix of the path of this node's record.
     pub(crate) record_generation: AtomicU64,
     /// `None` if this process is no query node.
@@ -80,6 +82,7 @@ impl Peers {
             metrics: TierMetrics::default(),
             changed: Notify::new(),
             registration_deadline: Mutex::new(Some(Duration::ZERO)),
+            unreadable_record_times: Mutex::default(),
             record_generation: AtomicU64::new(0),
             own_address,
             transport,
@@ -333,7 +336,7 @@ async fn run_listings(peers: Arc<Peers>) {
         let now = peers.environment().now();
         if now >= next_time || peers.is_isolated() {
             match peers.discover_peers().await {
-                Ok(()) => next_time = now + LISTING_INTERVAL,
+                Ok(()) => next_time = peers.find_next_expiry(now).min(now + LISTING_INTERVAL),
                 Err(error) => tracing::debug!(%error, "cannot list the query nodes"),
             }
         }

@@ -132,13 +132,51 @@ impl Peers {
             Ok(record) => return Ok(record.map_or(Registration::Absent, Registration::Readable)),
             Err(error) => error,
         };
-        let remaining_time = self.measure_validity(path, self.estimate_validity()).await;
-        if remaining_time != Ok(Duration::ZERO) {
+        if self.has_unreadable_record_expired(path).await != Ok(true) {
             return Ok(Registration::Unreadable);
         }
         tracing::warn!(%error, path, "deleting the unreadable record of a query node");
         self.store.delete(&[path]).await?;
+        self.unreadable_record_times.lock().remove(path);
         Ok(Registration::Absent)
+    }
+
+    /// The store's clock may have stepped forward, so this process must also have read the record
+    /// unchanged for its validity.
+    async fn has_unreadable_record_expired(&self, path: &str) -> Result<bool> {
+        let (modified_time, validity) = (
+            self.store.read_modified_time(path).await?,
+            self.estimate_validity(),
+        );
+        let unchanged_time = {
+            let (now, mut record_times) = (
+                self.environment().now(),
+                self.unreadable_record_times.lock(),
+            );
+            let times = record_times
+                .entry(path.into())
+                .or_insert((modified_time, now));
+            if times.0 != modified_time {
+                *times = (modified_time, now);
+            }
+            now - times.1
+        };
+        Ok(unchanged_time >= validity && self.measure_validity(path, validity).await?.is_zero())
+    }
+
+    /// Returns the first time after `now` at which an unreadable record of an unknown node may expire.
+    pub(crate) fn find_next_expiry(&self, now: Duration) -> Duration {
+        let (validity, record_times) = (
+            self.estimate_validity(),
+            self.unreadable_record_times.lock(),
+        );
+        let times = record_times
+            .values()
+            .map(|(_, time)| time.saturating_add(validity));
+        times
+            .filter(|&time| time > now)
+            .min()
+            .unwrap_or(Duration::MAX)
     }
 
     /// Returns the validity of an unreadable record, which has no limit while `pin_ttl` is unknown.

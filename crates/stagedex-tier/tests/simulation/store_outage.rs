@@ -232,6 +232,23 @@ fn unreadable_record_of_an_unknown_node_delays_a_drop_until_it_expires() {
 }
 
 #[test]
+fn unreadable_record_of_an_unknown_node_outlasts_a_forward_step() {
+    run_scenario(async |cluster, _| {
+        let simulation = &cluster.simulation;
+        let path = format!("{DEFAULT_TIER_DIRECTORY}/nodes/0123456789abcdef-1");
+        simulation.store().put_record(&path, &()).await.unwrap();
+        simulation.object_store().corrupt_object(&path);
+        simulation.object_store().set_clock_offset(3600 * SECOND);
+        let peers = cluster.get_node(1).tier.peers().clone();
+        peers.set_settings(stagedex_table::Settings::default());
+        let unconfirmed = peers.confirm_drop(TABLE, 60 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed, [path].into());
+        let unconfirmed = peers.confirm_drop(TABLE, 400 * SECOND).await.unwrap();
+        assert_eq!(unconfirmed, [].into());
+    });
+}
+
+#[test]
 fn record_of_a_cut_off_node_lasts_for_its_validity_despite_forward_steps() {
     run_scenario(async |cluster, _| {
         let (simulation, cut_off) = (&cluster.simulation, cluster.get_node(0));
