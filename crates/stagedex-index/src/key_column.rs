@@ -4,6 +4,8 @@
 //! row's word is its integer key or the end offset of its string. The header is the little-endian
 //! `u64` `row_count << 8 | (8 - width) << 4 | tag` and, unless `width` is 8, the smallest word.
 
+use std::ops::Range;
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
     Int8Type, Int16Type, Int32Type, Int64Type, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
@@ -183,6 +185,16 @@ impl KeyColumn {
         decode_key(self.header.tag, self.get_word(row), || self.get_text(row))
     }
 
+    /// Returns the smallest key of `rows`, and decodes no other.
+    pub fn find_min_key(&self, rows: Range<usize>) -> Option<Key> {
+        let row = match self.header.tag {
+            SIGNED_TAG => rows.min_by_key(|&row| self.get_word(row) as i64),
+            UNSIGNED_TAG => rows.min_by_key(|&row| self.get_word(row)),
+            _ => rows.min_by_key(|&row| self.get_text(row)),
+        };
+        row.map(|row| self.get_key(row))
+    }
+
     #[inline]
     fn get_word(&self, row: usize) -> u64 {
         let words = &self.bytes[self.header.get_word_offset(0)..];
@@ -288,6 +300,7 @@ mod tests {
         let rows: Vec<_> = (0..keys.len()).map(|row| (&stored, row)).collect();
         let keys: Vec<_> = (0..keys.len()).map(|row| column.get_key(row)).collect();
         assert_eq!(read_stored_keys(&rows, &files).unwrap(), keys);
+        assert_eq!(column.find_min_key(0..keys.len()).as_ref(), keys.iter().min());
         keys
     }
 

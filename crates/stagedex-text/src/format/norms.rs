@@ -4,6 +4,7 @@
 //! and a range of documents has a tight bound on its scores.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -93,6 +94,31 @@ impl NormRuns {
             norms: norms.into(),
         }
     }
+
+    /// Returns `None` unless the runs cover exactly `document_count` documents.
+    fn visit_runs(
+        &self,
+        document_count: u32,
+        column_count: usize,
+        mut visit: impl FnMut(Range<u32>, &[u8]),
+    ) -> Option<()> {
+        let run_count = u32::try_from(self.norms.len().checked_div(column_count)?).ok()?;
+        let list =
+            DocumentList::read_list(&mut &self.last_documents[..], run_count, document_count)?;
+        let (mut last_documents, mut first) = (Vec::new(), 0);
+        let decoded_count = list
+            .decode_range(0..document_count, &mut last_documents)
+            .len();
+        for (&last, norms) in last_documents[..decoded_count]
+            .iter()
+            .zip(self.norms.chunks(column_count))
+        {
+            (first..document_count).contains(&last).then_some(())?;
+            visit(first..last + 1, norms);
+            first = last + 1;
+        }
+        (first == document_count).then_some(())
+    }
 }
 
 pub struct PartNorms {
@@ -117,20 +143,11 @@ impl PartNorms {
     ) -> Option<(Self, Vec<u64>)> {
         let granule_shift = compute_width(document_count.checked_sub(1)? / GRANULE_COUNT as u32);
         let run_count = u32::try_from(runs.norms.len().checked_div(column_count)?).ok()?;
-        let list =
-            DocumentList::read_list(&mut &runs.last_documents[..], run_count, document_count)?;
-        let mut last_documents = Vec::new();
-        let decoded_count = list
-            .decode_range(0..document_count, &mut last_documents)
-            .len();
         let granule_count = ((document_count - 1) >> granule_shift) as usize + 1;
-        let (mut min_lengths, mut first) = (vec![u16::MAX; granule_count * column_count], 0);
+        let mut min_lengths = vec![u16::MAX; granule_count * column_count];
         let mut row_counts = vec![0; column_count];
-        for (&last, norms) in last_documents[..decoded_count]
-            .iter()
-            .zip(runs.norms.chunks(column_count))
-        {
-            (first..document_count).contains(&last).then_some(())?;
+        runs.visit_runs(document_count, column_count, |documents, norms| {
+            let (first, last) = (documents.start, documents.end - 1);
             let granules = (first >> granule_shift) as usize..=(last >> granule_shift) as usize;
             for ((column, row_count), &norm) in min_lengths
                 .chunks_mut(granule_count)
@@ -145,8 +162,7 @@ impl PartNorms {
                     .iter_mut()
                     .for_each(|min| *min = length.min(*min));
             }
-            first = last + 1;
-        }
+        })?;
         let suffix_lengths = min_lengths.chunks(granule_count).map(|column| {
             let (mut lengths, mut min_length) = ([u16::MAX; _], u16::MAX);
             for (span, length) in column.chunks(SPAN_LENGTH).zip(&mut lengths).rev() {
@@ -165,7 +181,7 @@ impl PartNorms {
             min_lengths,
             suffix_lengths,
         };
-        (first == document_count).then_some((norms, row_counts))
+        Some((norms, row_counts))
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -188,6 +204,11 @@ impl PartNorms {
         self.runs
             .norms
             .get(run_index * column_count..(run_index + 1) * column_count)
+    }
+
+    /// Passes the documents of each run and their norms to `visit`. Returns `None` if the runs are invalid.
+    pub fn visit_runs(&self, visit: impl FnMut(Range<u32>, &[u8])) -> Option<()> {
+        (self.runs).visit_runs(self.document_count, self.column_count, visit)
     }
 
     /// Returns a lower bound on the lengths above zero of each granule.

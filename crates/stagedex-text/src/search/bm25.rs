@@ -18,7 +18,7 @@ pub const K1: f32 = 1.2;
 pub const B: f32 = 0.75;
 
 /// The inputs of the score of one clause in one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClauseMatch {
     pub clause_index: u32,
     pub frequency: u32,

@@ -14,7 +14,9 @@ use super::bm25::Weights;
 use super::bound_units::BoundUnits;
 use super::candidates::Candidates;
 use super::clause::PartClauses;
+use super::document_set::append_set_bits;
 use super::factors::PartFactors;
+use super::match_set::{MatchSet, slice_documents};
 use super::request::TextRequest;
 use super::selection::Selection;
 use super::source::{SelectiveFilter, Source, SourceChooser};
@@ -94,6 +96,11 @@ impl<'a> BoundSearch<'a> {
         (self.rest, self.driver_start) = (0..header.document_count, None);
     }
 
+    /// Lets the next window choose its source, although the current driver has not reached its end.
+    pub fn abandon_driver(&mut self) {
+        self.driver_start = None;
+    }
+
     /// Appends the bound and the document of each candidate of the next window to `output`. A
     /// document may recur in later windows. Returns `false` if the part has no further candidates.
     #[inline(always)]
@@ -127,7 +134,10 @@ impl<'a> BoundSearch<'a> {
             .prepare_granules(header, self.columns, self.weights);
         let unread_count = match source {
             Source::Driver => self.read_driver(clauses, min_bound),
-            Source::Sums { first_step } => self.sum_lists(clauses, min_bound, first_step),
+            Source::Sums { first_step } => {
+                let selected_words = filter.and_then(|it| it.matches?.as_words());
+                self.sum_lists(clauses, min_bound, first_step, selected_words)
+            }
             Source::MergedDrivers { first_step } => self.merge_lists(clauses, first_step),
             Source::Filter(filter) => self.read_filter(filter),
         };
@@ -311,7 +321,7 @@ impl<'a> BoundSearch<'a> {
     }
 
     #[inline(always)]
-    fn sum_lists(&mut self, clauses: &PartClauses<'_>, min_bound: u16, first_step: usize) -> usize {
+    fn sum_lists(&mut self, clauses: &PartClauses<'_>, min_bound: u16, first_step: usize, selected_words: Option<&[u64]>) -> usize {
         let steps = &self.buffers.steps[first_step..];
         let posting_count = Step::compute_sum_cost(steps);
         let window = self.plan_window(
@@ -352,6 +362,7 @@ impl<'a> BoundSearch<'a> {
             factors,
             (&bitmap_steps, &bitmaps),
             (remaining, min_bound),
+            selected_words,
             candidates,
         );
         first_step
@@ -366,16 +377,15 @@ impl<'a> BoundSearch<'a> {
             filter_words,
             ..
         } = &mut self.buffers;
-        let words = reserve_values(filter_words, window.len().div_ceil(64));
-        filter
-            .prefilter
-            .select_positions(window.start as usize..window.end as usize, words);
         candidates.documents.clear();
-        for (&(mut word), start) in words.iter().zip(window.step_by(64)) {
-            while word != 0 {
-                candidates.documents.push(start + word.trailing_zeros());
-                word &= word - 1;
-            }
+        if let Some(documents) = filter.matches.and_then(MatchSet::as_list) {
+            (candidates.documents).extend_from_slice(slice_documents(documents, window));
+        } else {
+            let words = reserve_values(filter_words, window.len().div_ceil(64));
+            filter
+                .prefilter
+                .select_positions(window.start as usize..window.end as usize, words);
+            append_set_bits(words, window.start, &mut candidates.documents);
         }
         candidates.count = candidates.documents.len();
         reserve_values(&mut candidates.sums, candidates.count).fill(0);

@@ -5,6 +5,7 @@ use stagedex_core::Result;
 use super::clause::{Clause, PartClauses};
 use super::distinct_terms::{Assignment, SharedTerms};
 use super::document_set::{DocumentSet, split_windows};
+use super::match_set::{MatchSet, SPARSE_DIVISOR};
 use super::open_part::OpenPart;
 use super::phrase::PhraseMatcher;
 use super::query::TextQuery;
@@ -27,44 +28,87 @@ pub struct ClauseMatcher {
 }
 
 impl ClauseMatcher {
+    /// Returns the documents that have each of `tokens`, which are some of the query's required ones. If there
+    /// are none, it returns those that match any clause.
     pub fn find_documents(
         &mut self,
         query: &TextQuery,
+        tokens: &[Vec<usize>],
         part: &OpenPart<'_>,
         clauses: &PartClauses<'_>,
-    ) -> Result<DocumentSet> {
+    ) -> Result<MatchSet> {
         let count_postings = |group: &Vec<&Clause>| -> u64 {
             let terms = group.iter().map(|clause| &clauses.get_terms(clause)[0]);
             terms
                 .map(|it| u64::from(it.postings.documents.length()))
                 .sum()
         };
-        let mut groups = group_clauses(query, clauses);
+        let mut groups = group_clauses(query, tokens, clauses);
         groups.sort_by_cached_key(count_postings);
-        let mut matches = self.unite_clauses(query, part, clauses, &groups[0])?;
-        let max_lookup_count = part.header.document_count / MIN_LOOKUP_DIVISOR;
-        let mut other_groups = &groups[1..];
-        while let [group, rest @ ..] = other_groups
-            && count_postings(&groups[0]) > max_lookup_count.into()
-            && matches.count_documents() > max_lookup_count
-        {
-            let documents = self.unite_clauses(query, part, clauses, group)?;
-            matches.intersect_words(documents.as_words().iter().copied());
-            other_groups = rest;
-        }
-        if !other_groups.is_empty() {
-            let mut documents = matches.list_documents();
-            for group in other_groups {
-                part.location.segment.context.check_cancellation()?;
-                self.retain_matches(clauses, group, &mut documents);
+        let (capacity, mut other_groups) = (part.header.document_count, &groups[1..]);
+        let first_count = count_postings(&groups[0]);
+        let matches = if !tokens.is_empty() && first_count <= (capacity / SPARSE_DIVISOR).into() {
+            let documents = self.list_clauses(clauses, &groups[0], capacity);
+            self.retain_groups(part, clauses, other_groups, documents)?
+        } else {
+            let mut matches = self.unite_clauses(query, part, clauses, &groups[0])?;
+            let max_lookup_count = capacity / MIN_LOOKUP_DIVISOR;
+            while let [group, rest @ ..] = other_groups
+                && first_count > max_lookup_count.into()
+                && matches.count_documents() > max_lookup_count
+            {
+                let documents = self.unite_clauses(query, part, clauses, group)?;
+                matches.intersect_words(documents.as_words().iter().copied());
+                other_groups = rest;
             }
-            matches.clear();
-            matches.insert_documents(documents);
-        }
-        match SharedTerms::new(query).filter(|_| matches.count_documents() > 0) {
-            Some(shared) => self.require_distinct_terms(query, part, clauses, &shared, &matches),
+            match other_groups {
+                [] => matches.into(),
+                _ => self.retain_groups(part, clauses, other_groups, matches.list_documents())?,
+            }
+        };
+        let has_all_tokens = tokens.len() == query.required_tokens.len();
+        match SharedTerms::new(query).filter(|_| has_all_tokens && !matches.is_empty()) {
+            Some(shared) => {
+                let matches = matches.into_bitmap();
+                let result = self.require_distinct_terms(query, part, clauses, &shared, &matches);
+                result.map(MatchSet::from)
+            }
             None => Ok(matches),
         }
+    }
+
+    /// Returns the documents of `group`, whose clauses are terms, in ascending order.
+    fn list_clauses(
+        &mut self,
+        clauses: &PartClauses<'_>,
+        group: &[&Clause],
+        document_count: u32,
+    ) -> Vec<u32> {
+        let mut documents = Vec::new();
+        for clause in group {
+            let terms = clauses.get_terms(clause);
+            documents.extend(self.selection.intersect_lists(terms, &(0..document_count)));
+        }
+        // Only an invalid list provides documents outside the part.
+        documents.retain(|&document| document < document_count);
+        documents.sort();
+        documents.dedup();
+        documents
+    }
+
+    /// Returns those of the ascending `documents` that each of `groups` has.
+    fn retain_groups(
+        &mut self,
+        part: &OpenPart<'_>,
+        clauses: &PartClauses<'_>,
+        groups: &[Vec<&Clause>],
+        mut documents: Vec<u32>,
+    ) -> Result<MatchSet> {
+        for group in groups {
+            part.location.segment.context.check_cancellation()?;
+            self.retain_matches(clauses, group, &mut documents);
+        }
+        Ok(MatchSet::from_list(documents, part.header.document_count))
     }
 
     /// Returns those of `matches` that have another term for each token.
@@ -180,8 +224,8 @@ fn list_term_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec
 }
 
 /// Returns at least one group. A document matches if it matches a clause of every group.
-fn group_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
-    if query.required_tokens.is_empty() {
+fn group_clauses<'a>(query: &TextQuery, tokens: &[Vec<usize>], clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
+    if tokens.is_empty() {
         return vec![clauses.clauses.iter().collect()];
     }
     let term_clauses = list_term_clauses(query, clauses);
@@ -189,5 +233,5 @@ fn group_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec<Vec
         let clauses = term_indexes.iter().flat_map(|&index| &term_clauses[index]);
         clauses.copied().collect()
     };
-    query.required_tokens.iter().map(list_clauses).collect()
+    tokens.iter().map(list_clauses).collect()
 }

@@ -39,6 +39,31 @@ pub struct ScoredDocument {
     pub matches: RowMatches,
 }
 
+/// What the hits exclude of the rows of one class.
+pub struct TieCutoff {
+    /// The class's score without a boost.
+    score: f32,
+    threshold: f32,
+    max_key: Option<MaxKey>,
+}
+
+/// Excludes the rows with a greater key whose factor, times `scale`, is at most `max_value`.
+struct MaxKey {
+    key: Key,
+    scale: f32,
+    max_value: f32,
+}
+
+impl TieCutoff {
+    /// Whether no row with at most `max_factor` and at least `min_key` can be a hit.
+    #[inline]
+    pub fn excludes(&self, max_factor: f32, min_key: Option<&Key>) -> bool {
+        let mut limits = self.max_key.iter().zip(min_key);
+        self.score * max_factor < self.threshold
+            || limits.any(|(max, key)| max.scale * max_factor <= max.max_value && *key > max.key)
+    }
+}
+
 /// Keys break ties. They are read late and together, since each is a cache miss or a request, and
 /// later rows displace most hits. The parts of a group are either all loaded or all stored.
 pub struct HitCollector<'a> {
@@ -121,6 +146,52 @@ impl<'a> HitCollector<'a> {
     pub fn finish_group(&mut self, parts: &[OpenPart<'_>]) -> Result<()> {
         self.resolve_documents(parts)?;
         self.read_keys(parts)
+    }
+
+    /// Returns the cutoff of the class with `matches` and `score`, after all offered documents.
+    pub fn find_cutoff(
+        &mut self,
+        parts: &[OpenPart<'_>],
+        matches: &RowMatches,
+        score: f32,
+    ) -> Result<TieCutoff> {
+        self.finish_group(parts)?;
+        let hits = self.hits.iter().map(|it| &it.hit);
+        let last_hit = hits.max_by(|left, right| left.compare_descending(right));
+        let follow_hit = |hit: &Hit, max_value| MaxKey {
+            key: hit.key.clone(),
+            scale: score,
+            max_value,
+        };
+        let max_key = if self.is_estimated {
+            // The merge already allows for further rows with the score of an omitted one.
+            let omitting_hit = last_hit.filter(|_| self.omitted_score > 0.0);
+            self.find_class_key(matches)
+                .or_else(|| omitting_hit.map(|hit| follow_hit(hit, self.omitted_score)))
+        } else {
+            let last_hit = last_hit.filter(|_| self.hits.len() >= self.limit);
+            last_hit.map(|hit| follow_hit(hit, hit.value as f32))
+        };
+        Ok(TieCutoff {
+            score,
+            threshold: self.threshold,
+            max_key,
+        })
+    }
+
+    /// Finds the greatest factor that `limit` hits with `matches` share, and the last of their keys.
+    fn find_class_key(&self, matches: &RowMatches) -> Option<MaxKey> {
+        let mut hits = Vec::from_iter(self.hits.iter().filter(|it| it.matches == *matches));
+        hits.sort_unstable_by(|left, right| {
+            (right.factor.total_cmp(&left.factor)).then_with(|| left.hit.break_tie(&right.hit))
+        });
+        let mut groups = hits.chunk_by(|left, right| left.factor == right.factor);
+        let last = groups.find_map(|group| group.get(self.limit - 1))?;
+        Some(MaxKey {
+            key: last.hit.key.clone(),
+            scale: 1.0,
+            max_value: last.factor,
+        })
     }
 
     /// Returns the hits, and the highest score of an omitted row.
@@ -211,43 +282,19 @@ impl<'a> HitCollector<'a> {
     /// Returns the key of each of `unkeyed`.
     fn find_keys(&self, parts: &[OpenPart<'_>]) -> Result<Vec<Key>> {
         let (mut keys, mut stored) = (Vec::with_capacity(self.unkeyed.len()), Vec::new());
-        for &(
-            ScoredDocument {
-                part_index,
-                document,
-                ..
-            },
-            row,
-        ) in &self.unkeyed
-        {
-            let OpenPart {
-                location,
-                header,
-                loaded,
-                ..
-            } = parts[part_index];
+        for (document, row) in &self.unkeyed {
+            let part = &parts[document.part_index];
             stagedex_core::memory::check_growth()?;
-            keys.push(
-                match (
-                    &header.sections.keys,
-                    loaded.and_then(|part| part.keys.as_ref()),
-                ) {
-                    (_, Some(column)) => Some(column.get_key(document as usize)),
-                    (KeysLocation::Consecutive(first_keys), _) => {
-                        let key = header.addresses.compute_key(first_keys, row);
-                        Some(key.ok_or_else(|| location.create_error())?)
-                    }
-                    (KeysLocation::Section(section), _) => {
-                        let column = StoredKeyColumn {
-                            file: location.file().clone(),
-                            offset: section.start,
-                            row_count: header.document_count as usize,
-                        };
-                        stored.push((column, document as usize));
-                        None
-                    }
-                },
-            );
+            let key = part.find_key(document.document, *row)?;
+            if let (None, KeysLocation::Section(section)) = (&key, &part.header.sections.keys) {
+                let column = StoredKeyColumn {
+                    file: part.location.file().clone(),
+                    offset: section.start,
+                    row_count: part.header.document_count as usize,
+                };
+                stored.push((column, document.document as usize));
+            }
+            keys.push(key);
         }
         if !stored.is_empty() {
             let rows: Vec<_> = stored.iter().map(|(column, row)| (column, *row)).collect();

@@ -27,6 +27,16 @@ pub fn split_windows(document_count: u32, posting_count: u32) -> impl Iterator<I
     starts.map(move |start| start..document_count.min(start + length))
 }
 
+/// Appends the offset of each set bit of `words`, plus `start`, to `output`.
+pub fn append_set_bits(words: &[u64], start: u32, output: &mut Vec<u32>) {
+    for (&(mut word), start) in words.iter().zip((start..).step_by(64)) {
+        while word != 0 {
+            output.push(start + word.trailing_zeros());
+            word &= word - 1;
+        }
+    }
+}
+
 impl DocumentSet {
     /// Returns an empty set for the documents below `capacity`.
     pub fn new(capacity: u32) -> Self {
@@ -44,6 +54,44 @@ impl DocumentSet {
 
     pub fn as_words(&self) -> &[u64] {
         &self.words
+    }
+
+    pub fn capacity(&self) -> u32 {
+        self.capacity
+    }
+
+    /// `documents` must be within the capacity.
+    pub fn insert_range(&mut self, documents: Range<u32>) {
+        if documents.is_empty() {
+            return;
+        }
+        let (first, last) = (documents.start as usize, documents.end as usize - 1);
+        let (first_mask, last_mask) = (u64::MAX << (first % 64), u64::MAX >> (63 - last % 64));
+        match &mut self.words[first / 64..=last / 64] {
+            [first_word, words @ .., last_word] => {
+                *first_word |= first_mask;
+                words.fill(u64::MAX);
+                *last_word |= last_mask;
+            }
+            words => words[0] |= first_mask & last_mask,
+        }
+    }
+
+    pub fn insert_set(&mut self, other: &Self) {
+        for (word, other) in self.words.iter_mut().zip(&other.words) {
+            *word |= other;
+        }
+    }
+
+    pub fn remove_set(&mut self, other: &Self) {
+        self.intersect_words(other.words.iter().map(|word| !word));
+    }
+
+    /// Appends the documents in `range`, whose start is a multiple of 64, to `output`. `range` ends at such a
+    /// multiple or at the capacity.
+    pub fn append_documents(&self, range: Range<u32>, output: &mut Vec<u32>) {
+        let words = &self.words[range.start as usize / 64..range.end.div_ceil(64) as usize];
+        append_set_bits(words, range.start, output);
     }
 
     /// Ignores a document outside the part, which only an invalid list provides.

@@ -48,11 +48,12 @@ pub fn visit_text_matches(
             if clauses.clauses.is_empty() {
                 continue;
             }
-            let mut documents = matcher.find_documents(query, part, &clauses)?;
-            if let Some(prefilter) = part.open_prefilter() {
-                documents.apply_prefilter(&*prefilter);
+            let matches = matcher.find_documents(query, &query.required_tokens, part, &clauses)?;
+            let matches = matches.apply_prefilter(part.open_prefilter().as_deref());
+            if !matches.is_empty() {
+                let documents = matches.into_bitmap();
+                visit(PartMatches { part, documents })?;
             }
-            visit(PartMatches { part, documents })?;
         }
         Ok(())
     })
@@ -68,8 +69,7 @@ impl PartMatches<'_> {
         }
         let source = (part.location, part.header, part.loaded);
         if let [Some(deleted)] = &DeletedDocuments::load_all(&[source], cache)?[..] {
-            let words = deleted.documents.as_words().iter();
-            self.documents.intersect_words(words.map(|word| !word));
+            self.documents.remove_set(&deleted.documents);
         }
         Ok(Some(self.documents.as_words()))
     }

@@ -17,6 +17,8 @@ mod expansion;
 mod factors;
 mod index_sums;
 mod kernels;
+mod key_blocks;
+mod match_set;
 mod matches;
 mod merge;
 mod open_part;
@@ -36,6 +38,8 @@ mod stored_part;
 mod stripes;
 mod term_counter;
 mod term_counts;
+mod tie_class;
+mod tie_search;
 mod vocabulary;
 mod window_sums;
 

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use stagedex_core::{Error, FileRef, FileSource, RangeRequest, Result};
+use stagedex_core::{Error, FileRef, FileSource, Key, RangeRequest, Result};
 use stagedex_index::Prefilter;
 
 use super::deleted_rows::DeletedRows;
 use super::request::TextSegment;
 use crate::format::part::{
-    FileKind, PartHeader, PositionsLocation, TextPart, create_postings_error,
+    FileKind, KeysLocation, PartHeader, PositionsLocation, TextPart, create_postings_error,
 };
 use crate::format::positions::PositionBytes;
 use crate::format::term_group::Payload;
@@ -92,6 +92,19 @@ impl<'a> OpenPart<'a> {
             ..
         } = self.location;
         (!self.is_excerpt).then(|| segment.filter.open_prefilter(file_index))?
+    }
+
+    /// Returns the key of `document`, which is at `row`, if it needs no read.
+    #[inline]
+    pub fn find_key(&self, document: u32, row: u32) -> Result<Option<Key>> {
+        if let Some(column) = self.loaded.and_then(|part| part.keys.as_ref()) {
+            return Ok(Some(column.get_key(document as usize)));
+        }
+        let KeysLocation::Consecutive(first_keys) = &self.header.sections.keys else {
+            return Ok(None);
+        };
+        let key = self.header.addresses.compute_key(first_keys, row);
+        key.map(Some).ok_or_else(|| self.location.create_error())
     }
 
     /// Returns the positions of a term if they need no read.

@@ -12,10 +12,13 @@ use super::bounds::{BoundBuffers, BoundSearch};
 use super::clause::PartClauses;
 use super::clause_matching::ClauseMatcher;
 use super::collector::{HitCollector, ScoredDocument};
+use super::match_set::MatchSet;
 use super::open_part::OpenPart;
 use super::request::{TextHit, TextRequest};
 use super::scorer::BatchScorer;
 use super::source::SelectiveFilter;
+use super::tie_class::{ClassCounter, collect_possible_matches, find_class_documents};
+use crate::format::part::TextPart;
 use crate::instruction_set::run_kernel;
 
 /// A batch of exact scores makes at most about this many lookups.
@@ -36,12 +39,12 @@ thread_local! {
 }
 
 pub struct PartSearch<'a> {
-    request: &'a TextRequest,
-    weights: &'a Weights,
-    context: &'a dyn SearchContext,
+    pub(super) request: &'a TextRequest,
+    pub(super) weights: &'a Weights,
+    pub(super) context: &'a dyn SearchContext,
     bounds: BoundSearch<'a>,
     boost: Option<&'a dyn RowBoost>,
-    collector: HitCollector<'a>,
+    pub(super) collector: HitCollector<'a>,
     buffers: ScoreBuffers,
 }
 
@@ -49,6 +52,7 @@ pub struct PartSearch<'a> {
 struct ScoreBuffers {
     scorer: BatchScorer,
     clause_matcher: ClauseMatcher,
+    class_counter: ClassCounter,
     /// The bound and the document of each candidate that has no exact score yet.
     candidates: Vec<(u32, u32)>,
     /// The documents of the current part that have been scored.
@@ -136,126 +140,165 @@ impl<'a> PartSearch<'a> {
         }
         let selectivity = filter.selectivity().min(max_selectivity);
         let prefilter = prefilter.filter(|_| selectivity < MAX_PREFILTER_SELECTIVITY);
-        let mut filter = prefilter.as_deref().map(|prefilter| SelectiveFilter {
+        let prefilter = prefilter.as_deref();
+        let row_filter = prefilter.map(|prefilter| SelectiveFilter {
             prefilter,
             selectivity,
+            matches: None,
         });
-        let mut matches;
-        if !self.request.query.required_tokens.is_empty() {
+        // Every candidate is in this set, so scoring need not test for the required tokens.
+        let (query, mut matches) = (&self.request.query, None);
+        if !query.required_tokens.is_empty() {
             let matcher = &mut self.buffers.clause_matcher;
-            matches = matcher.find_documents(&self.request.query, part, clauses)?;
-            if let Some(prefilter) = prefilter.as_deref() {
-                matches.apply_prefilter(prefilter);
-            }
-            let selectivity = matches.compute_max_selectivity();
-            if selectivity == 0.0 {
+            let documents = matcher.find_documents(query, &query.required_tokens, part, clauses)?;
+            if matches.insert(documents.apply_prefilter(prefilter)).is_empty() {
                 return Ok(());
             }
-            // Every candidate passes this filter, so scoring need not test for the required tokens.
-            filter = Some(SelectiveFilter {
-                prefilter: &matches,
-                selectivity,
-            });
         }
         self.bounds
             .start_part(header, clauses, self.collector.get_min_score());
+        self.buffers.candidates.clear();
         self.buffers.scored_documents.clear();
         self.buffers.scored_documents.shrink_to(MAX_CLEARED_COUNT);
-        while self.bounds.find_candidates(
-            header,
-            clauses,
-            self.collector.get_min_score(),
-            filter,
-            &mut self.buffers.candidates,
-        ) {
+        // The keys of a part that is not loaded would have to be read.
+        (self.buffers.class_counter).start_part(self.request.limit, part.loaded.is_some());
+        while !matches.as_ref().is_some_and(MatchSet::is_empty)
+            && self.bounds.find_candidates(
+                header,
+                clauses,
+                self.collector.get_min_score(),
+                matches.as_ref().map(MatchSet::as_filter).or(row_filter),
+                &mut self.buffers.candidates,
+            )
+        {
             self.context.check_cancellation()?;
-            if let Some(boost) = self.boost {
-                self.lower_bounds(part, boost)?;
+            self.lower_bounds(part)?;
+            // The scores of the candidates with the highest bounds exclude most others.
+            let mut batch_length =
+                (self.request.limit as f64 * 1.5 / selectivity.clamp(1e-6, 1.0)) as usize + 1;
+            while !self.buffers.candidates.is_empty() {
+                self.score_best_candidates((parts, part_index), clauses, batch_length)?;
+                self.separate_classes((parts, part_index), clauses, prefilter, &mut matches)?;
+                let min_bound = self.get_min_bound();
+                (self.buffers.candidates).retain(|&(bound, _)| bound >= min_bound.into());
+                batch_length = batch_length.saturating_mul(4);
             }
-            self.buffers
-                .candidates
-                .retain(|(_, document)| !self.buffers.scored_documents.contains(document));
-            self.score_candidates(parts, part_index, clauses, selectivity)?;
         }
         Ok(())
     }
 
+    /// Searches each class that has turned out to be large, and removes its documents from the candidates
+    /// and from `matches`.
+    fn separate_classes(
+        &mut self,
+        (parts, part_index): (&[OpenPart<'_>], usize),
+        clauses: &PartClauses<'_>,
+        prefilter: Option<&dyn Prefilter>,
+        matches: &mut Option<MatchSet>,
+    ) -> Result<()> {
+        let part = &parts[part_index];
+        while let Some(class) = self.buffers.class_counter.large_classes.pop() {
+            self.context.check_cancellation()?;
+            let remaining = matches.take().unwrap_or_else(|| {
+                MatchSet::from(collect_possible_matches(part.header, clauses))
+                    .apply_prefilter(prefilter)
+            });
+            let mut remaining = remaining.into_bitmap();
+            let mut tied = find_class_documents(part.header, clauses, &class)
+                .ok_or_else(|| part.location.create_error())?;
+            tied.intersect_words(remaining.as_words().iter().copied());
+            remaining.remove_set(&tied);
+            if matches.insert(remaining.into()).as_list().is_some() {
+                self.bounds.abandon_driver();
+            }
+            (self.buffers.candidates).retain(|&(_, document)| !tied.contains(document));
+            self.search_class((parts, part_index), clauses, &class, &tied)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_scored(&self, document: u32) -> bool {
+        self.buffers.scored_documents.contains(&document)
+    }
+
+    /// Returns at least the factor of each of `documents`, or nothing without a boost.
+    pub(super) fn bound_factors(
+        &self,
+        part: &OpenPart<'_>,
+        loaded: &TextPart,
+        documents: impl Iterator<Item = u32>,
+    ) -> Result<Vec<f32>> {
+        let Some(boost) = self.boost else {
+            return Ok(Vec::new());
+        };
+        let filter = part.location.segment.filter;
+        let addresses = documents.map(|it| filter.get_table_address(loaded.get_address(it)));
+        boost.bound_factors(&Vec::from_iter(addresses))
+    }
+
     /// The threshold of the bounds assumes the greatest factor. This scales each candidate's bound by its
     /// own, which costs far less than its exact score, and removes those that then fall short.
-    fn lower_bounds(&mut self, part: &OpenPart<'_>, boost: &dyn RowBoost) -> Result<()> {
-        let Some(loaded) = part.loaded else {
+    fn lower_bounds(&mut self, part: &OpenPart<'_>) -> Result<()> {
+        let Some(loaded) = part.loaded.filter(|_| self.boost.is_some()) else {
             return Ok(());
         };
-        let (min_bound, filter) = (self.get_min_bound(), part.location.segment.filter);
-        let ScoreBuffers {
-            candidates,
-            addresses,
-            ..
-        } = &mut self.buffers;
-        addresses.clear();
-        addresses.extend(
-            candidates
-                .iter()
-                .map(|&(_, document)| filter.get_table_address(loaded.get_address(document))),
-        );
-        let scale = 1.0 / self.request.max_factor;
-        for ((bound, _), factor) in candidates.iter_mut().zip(boost.bound_factors(addresses)?) {
+        let documents = self.buffers.candidates.iter().map(|&(_, it)| it);
+        let factors = self.bound_factors(part, loaded, documents)?;
+        let (min_bound, scale) = (self.get_min_bound(), 1.0 / self.request.max_factor);
+        for ((bound, _), factor) in self.buffers.candidates.iter_mut().zip(factors) {
             // A greater bound may be saturated.
             if *bound < u16::MAX.into() {
                 *bound = (*bound as f32 * factor * scale) as u32 + 2;
             }
         }
-        candidates.retain(|&(bound, _)| bound >= min_bound.into());
+        (self.buffers.candidates).retain(|&(bound, _)| bound >= min_bound.into());
         Ok(())
     }
 
-    /// Scores the candidates with the highest bounds first, since their scores exclude most others.
-    fn score_candidates(
+    /// Removes the `batch_length` candidates with the highest bounds, and scores those without a score.
+    fn score_best_candidates(
         &mut self,
-        parts: &[OpenPart<'_>],
-        part_index: usize,
+        location: (&[OpenPart<'_>], usize),
         clauses: &PartClauses<'_>,
-        selectivity: f64,
+        batch_length: usize,
     ) -> Result<()> {
-        let mut batch_length =
-            (self.request.limit as f64 * 1.5 / selectivity.clamp(1e-6, 1.0)) as usize + 1;
-        while !self.buffers.candidates.is_empty() {
-            let later_count = self.buffers.candidates.len().saturating_sub(batch_length);
-            if later_count > 0 {
-                self.context.check_cancellation()?;
-                self.buffers.candidates.select_nth_unstable(later_count);
-            }
-            self.buffers.documents.clear();
-            self.buffers.documents.extend(
-                self.buffers
-                    .candidates
-                    .drain(later_count..)
-                    .map(|(_, document)| document),
-            );
-            self.buffers
-                .scored_documents
-                .extend(&self.buffers.documents);
-            self.filter_batch(&parts[part_index]);
-            let mut documents = std::mem::take(&mut self.buffers.documents);
-            documents.sort_unstable();
-            let phrase = self.request.query.phrases.first();
-            let lookup_count = phrase.map_or(WORD_LOOKUP_COUNT, |tokens| {
-                tokens.len() * clauses.clauses.len()
-            });
-            for chunk in documents.chunks(MAX_BATCH_LOOKUP_COUNT.div_ceil(lookup_count)) {
-                self.context.check_cancellation()?;
-                run_kernel(
-                    #[inline(always)]
-                    || self.score_batch(parts, part_index, clauses, chunk),
-                )?;
-            }
-            self.buffers.documents = documents;
-            let min_bound = self.get_min_bound();
-            self.buffers
-                .candidates
-                .retain(|&(bound, _)| bound >= min_bound.into());
-            batch_length = batch_length.saturating_mul(4);
+        let mut candidates = std::mem::take(&mut self.buffers.candidates);
+        let later_count = candidates.len().saturating_sub(batch_length);
+        if later_count > 0 {
+            self.context.check_cancellation()?;
+            candidates.select_nth_unstable(later_count);
         }
+        let documents = candidates.drain(later_count..).map(|(_, it)| it);
+        let result = self.score_documents(location, clauses, documents);
+        self.buffers.candidates = candidates;
+        result
+    }
+
+    /// Offers those of `documents` that pass the filter and have no score yet to the collector.
+    pub(super) fn score_documents(
+        &mut self,
+        (parts, part_index): (&[OpenPart<'_>], usize),
+        clauses: &PartClauses<'_>,
+        documents: impl Iterator<Item = u32>,
+    ) -> Result<()> {
+        let buffers = &mut self.buffers;
+        buffers.documents.clear();
+        (buffers.documents).extend(documents.filter(|&it| buffers.scored_documents.insert(it)));
+        self.filter_batch(&parts[part_index]);
+        let mut documents = std::mem::take(&mut self.buffers.documents);
+        documents.sort_unstable();
+        let phrase = self.request.query.phrases.first();
+        let lookup_count = phrase.map_or(WORD_LOOKUP_COUNT, |tokens| {
+            tokens.len() * clauses.clauses.len()
+        });
+        for chunk in documents.chunks(MAX_BATCH_LOOKUP_COUNT.div_ceil(lookup_count)) {
+            self.context.check_cancellation()?;
+            run_kernel(
+                #[inline(always)]
+                || self.score_batch(parts, part_index, clauses, chunk),
+            )?;
+        }
+        self.buffers.documents = documents;
         Ok(())
     }
 
@@ -301,6 +344,8 @@ impl<'a> PartSearch<'a> {
         for (index, matches) in self.buffers.scorer.iterate_results() {
             let document = documents[index];
             let score = self.weights.score_row(matches.clone());
+            let header = parts[part_index].header;
+            (self.buffers.class_counter).count_document(header, clauses, matches.clone());
             let matches = if self.collector.is_estimated {
                 matches.collect()
             } else {

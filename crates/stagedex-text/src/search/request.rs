@@ -132,8 +132,8 @@ pub fn keep_best_hits(hits: &mut Vec<Hit>, limit: usize) {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     pub statistics: TextStatistics,
-    /// A row that the result omits has at most this estimated score, or has the same matches as
-    /// `limit` rows with smaller keys and the same factor.
+    /// A row that the result omits has at most this estimated score, or else `limit` rows with smaller keys
+    /// have at least its score under any statistics.
     pub max_omitted_score: f32,
     /// For each clause, whether an omitted row may match it.
     pub has_clauses: Vec<bool>,

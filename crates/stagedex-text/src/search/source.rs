@@ -5,6 +5,7 @@ use std::ops::Range;
 use stagedex_index::Prefilter;
 
 use super::factors::PartFactors;
+use super::match_set::MatchSet;
 use super::step::{ListBound, Step};
 
 /// Decoding and bounding one posting of a driver, and applying a prefilter to it.
@@ -37,6 +38,8 @@ const MAX_MERGED_POSTING_COUNT: u64 = 128;
 pub struct SelectiveFilter<'a> {
     pub prefilter: &'a dyn Prefilter,
     pub selectivity: f64,
+    /// Set if it is the prefilter.
+    pub matches: Option<&'a MatchSet>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +86,7 @@ impl SourceChooser {
         let posting_cost = DRIVER_POSTING_COST + filter.map_or(0.0, |_| PREFILTER_POSTING_COST);
         let (mut bound, mut first_step, mut end) = (ListBound::default(), 0, documents.start);
         let (mut driver_cost, mut total_driver_cost, mut summed_count) = (0.0, 0.0, 0.0);
+        let mut posting_count = 0.0;
         for (index, step) in steps.iter().enumerate() {
             bound += step.bound;
             let is_sufficient = |pair| bound.evaluate_pair(pair) >= min_bound.into();
@@ -98,6 +102,7 @@ impl SourceChooser {
             let test_cost = LIST_TEST_COST + count * selectivity * POSTING_TEST_COST;
             driver_cost = count * posting_cost + index as f32 * test_cost;
             total_driver_cost += driver_cost;
+            posting_count += count;
             summed_count += step.sum_cost as f32 * fraction;
         }
         let (optional, essential) = steps.split_at(first_step);
@@ -106,10 +111,16 @@ impl SourceChooser {
         }
         let document_count = (end - documents.start) as f32;
         let match_cost = selectivity * FILTER_MATCH_POSTING_COUNT * essential.len() as f32;
-        if let Some(filter) = filter
-            && document_count * (FILTER_DOCUMENT_POSTING_COUNT + match_cost) < summed_count
-        {
-            return Some(Source::Filter(filter));
+        if let Some(filter) = filter {
+            // A list of matches needs no scan. Neither does it mask the sums, so without a threshold each
+            // posting would become a candidate.
+            let (scan_cost, list_cost) = match filter.matches.and_then(MatchSet::as_list) {
+                Some(_) => (0.0, posting_count),
+                None => (FILTER_DOCUMENT_POSTING_COUNT, summed_count),
+            };
+            if document_count * (scan_cost + match_cost) < list_cost {
+                return Some(Source::Filter(filter));
+            }
         }
         let sum_cost = summed_count * SUM_POSTING_COST + document_count * SUM_DOCUMENT_COST;
         self.spent_cost += driver_cost;

@@ -98,12 +98,14 @@ impl WindowSums {
     }
 
     /// Adds `bitmaps`, and writes the documents whose sum, plus `remaining`, reaches `min_bound` to `output`.
+    /// It omits those whose bit in `selected_words` is zero.
     #[inline(always)]
     pub fn take_candidates(
         &mut self,
         factors: &PartFactors,
         (bitmap_steps, bitmaps): (&[&Step], &[&[u8]]),
         (remaining, min_bound): (ListBound, u16),
+        selected_words: Option<&[u64]>,
         output: &mut Candidates,
     ) {
         let shift = self.fill_tables(factors, bitmap_steps, remaining, min_bound);
@@ -115,7 +117,7 @@ impl WindowSums {
                 .end
                 .min((start + 1).next_multiple_of(BLOCK_LENGTH as u32));
             self.sum_block(end - self.get_first_block_start());
-            self.drain_block(start as usize..end as usize, shift, bitmaps, output);
+            self.drain_block(start as usize..end as usize, shift, bitmaps, selected_words, output);
             start = end;
         }
         let unit = 1.0 / self.scale;
@@ -207,6 +209,7 @@ impl WindowSums {
         documents: Range<usize>,
         shift: u32,
         bitmaps: &[&[u8]],
+        selected_words: Option<&[u64]>,
         output: &mut Candidates,
     ) {
         let stripes: &mut [Stripe] = self.sums.0[documents.start % BLOCK_LENGTH..]
@@ -226,7 +229,12 @@ impl WindowSums {
         while stripe_mask != 0 {
             let index = stripe_mask.trailing_zeros() as usize;
             let (stripe, start) = (&mut stripes[index], documents.start + index * STRIPE_LENGTH);
-            let masks = find_high_sums(stripe, inputs.min_sums[inputs.get_table_index(start)]);
+            let mut masks = find_high_sums(stripe, inputs.min_sums[inputs.get_table_index(start)]);
+            if let Some(words) = selected_words {
+                for (mask, word) in masks.iter_mut().zip(&words[start / 64..]) {
+                    *mask &= word;
+                }
+            }
             let mut word_mask = masks
                 .iter()
                 .rev()

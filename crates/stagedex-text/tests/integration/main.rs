@@ -11,4 +11,5 @@ mod ngram_phrases;
 mod phrase_reads;
 mod product_text;
 mod search;
+mod ties;
 mod tokenizers;
