@@ -300,7 +300,10 @@ mod tests {
         let rows: Vec<_> = (0..keys.len()).map(|row| (&stored, row)).collect();
         let keys: Vec<_> = (0..keys.len()).map(|row| column.get_key(row)).collect();
         assert_eq!(read_stored_keys(&rows, &files).unwrap(), keys);
-        assert_eq!(column.find_min_key(0..keys.len()).as_ref(), keys.iter().min());
+        assert_eq!(
+            column.find_min_key(0..keys.len()).as_ref(),
+            keys.iter().min()
+        );
         keys
     }
 

@@ -118,6 +118,20 @@ impl Cost {
         cost
     }
 
+    /// Returns the cost of listing `entry_count` completions in the rows that `plan` selects. Their lists are
+    /// together about as long as those of its text search.
+    pub(crate) fn for_completions(snapshot: &Snapshot, plan: &Plan, entry_count: usize) -> Self {
+        let (mut cost, view) = (
+            Self::for_lookups(1, entry_count),
+            snapshot.get_largest_view(),
+        );
+        for text in plan.source.text.iter().chain(&plan.source.text_matches) {
+            cost.add_text_search(view, text);
+        }
+        cost.add_filter(snapshot, view, plan);
+        cost
+    }
+
     /// Returns the cost of reading `columns` at `addresses`, by the mean row of each fragment. Fails
     /// if they are too large for a response.
     pub(crate) fn for_columns(

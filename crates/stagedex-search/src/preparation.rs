@@ -1,10 +1,8 @@
 //! The lookups that precede a search: the vector of `vector_key`, and the alternatives of the text's terms.
 
-use std::sync::Arc;
-
 use stagedex_core::{Error, Result};
 use stagedex_table::Manifest;
-use stagedex_text::MAX_ALTERNATIVE_COUNT;
+use stagedex_text::{CompletionLookup, MAX_ALTERNATIVE_COUNT};
 
 use crate::api::QueryRequest;
 use crate::plan::{LookupResults, Plan, choose_vector_column};
@@ -20,6 +18,8 @@ const LIST_GROWTH_FACTOR: usize = 8;
 pub(crate) struct Preparation {
     /// The lookup that the query waits for.
     operation: Option<Operation>,
+    /// Those that have yet to run.
+    completion_lookups: Vec<CompletionLookup>,
     pub results: LookupResults,
 }
 
@@ -38,11 +38,12 @@ impl Preparation {
         request: &mut QueryRequest,
         outputs: Vec<ShardOutput>,
     ) -> Result<Prepared> {
-        let (mut vectors, mut counts) = (Vec::new(), Vec::new());
+        let (mut vectors, mut counts, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         for output in outputs {
             match output {
                 ShardOutput::Vectors(shard_vectors) => vectors.extend(shard_vectors),
                 ShardOutput::Alternatives(lists) => counts.push(lists),
+                ShardOutput::Completions(counts) => completions.push(counts),
                 _ => return Err(Error::internal("a lookup got the result of a search")),
             }
         }
@@ -61,26 +62,37 @@ impl Preparation {
                 request.vector_column = Some(lookup.column.clone());
             }
             (Some(Operation::CountAlternatives(plan, limit)), _) => {
-                self.results.alternatives = plan
-                    .find_expansion()
-                    .and_then(|it| it.choose_alternatives(&counts));
-                if self.results.alternatives.is_none() {
-                    return Ok(self.start_lookup(Operation::CountAlternatives(
-                        plan,
-                        limit.saturating_mul(LIST_GROWTH_FACTOR),
-                    )));
+                let chosen = (plan.find_expansion()).and_then(|expansion| {
+                    Some((expansion, expansion.choose_alternatives(&counts)?))
+                });
+                let Some((expansion, alternatives)) = chosen else {
+                    let limit = limit.saturating_mul(LIST_GROWTH_FACTOR);
+                    return Ok(self.start_lookup(Operation::CountAlternatives(plan, limit)));
+                };
+                let query = plan.get_text_sources()[0].request.query();
+                if plan.source.filter.is_some() || query.has_required_tokens() {
+                    self.completion_lookups = expansion.list_completion_lookups(&alternatives);
+                }
+                self.results.alternatives = Some(alternatives);
+            }
+            (Some(Operation::CountCompletions(plan, lookup, limit)), _) => {
+                let alternatives = self.results.alternatives.as_mut();
+                if alternatives.is_some_and(|it| !lookup.add_completions(&completions, it)) {
+                    let limit = limit.saturating_mul(LIST_GROWTH_FACTOR);
+                    return Ok(self.start_lookup(Operation::CountCompletions(plan, lookup, limit)));
                 }
             }
             _ => {}
         }
         let plan = Plan::new(manifest, request, &self.results)?;
-        Ok(match plan.find_expansion() {
-            Some(_) => self.start_lookup(Operation::CountAlternatives(
-                Arc::new(plan),
-                FIRST_LIST_LENGTH,
-            )),
-            None => Prepared::Plan(plan.into()),
-        })
+        let operation = if plan.find_expansion().is_some() {
+            Operation::CountAlternatives(plan.into(), FIRST_LIST_LENGTH)
+        } else if let Some(lookup) = self.completion_lookups.pop() {
+            Operation::CountCompletions(plan.into(), lookup.into(), FIRST_LIST_LENGTH)
+        } else {
+            return Ok(Prepared::Plan(plan.into()));
+        };
+        Ok(self.start_lookup(operation))
     }
 
     fn start_lookup(&mut self, operation: Operation) -> Prepared {

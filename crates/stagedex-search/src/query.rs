@@ -152,16 +152,18 @@ impl Query {
                 .flatten()
                 .map(String::len)
                 .sum();
-            let lists = results.iter().flat_map(|result| match &result.output {
-                ShardOutput::Alternatives(lists) => &lists[..],
-                _ => &[],
+            let entry_counts = results.iter().map(|result| match &result.output {
+                ShardOutput::Alternatives(lists) => {
+                    lists.iter().map(AlternativeCounts::count_entries).sum()
+                }
+                ShardOutput::Completions(counts) => counts.count_entries(),
+                _ => 0,
             });
             let facets = self.request.facets.iter().flatten();
             let bound_count: usize = facets.flat_map(|facet| &facet.bounds).map(Vec::len).sum();
             return length + bound_count + self.request.count_synonym_bytes()
                 <= MAX_CHEAP_REQUEST_BYTES
-                && lists.map(AlternativeCounts::count_entries).sum::<usize>()
-                    <= MAX_CHEAP_HIT_COUNT
+                && entry_counts.sum::<usize>() <= MAX_CHEAP_HIT_COUNT
                 && is_routing_cheap(&self.snapshot, &self.request);
         };
         let (mut hit_count, mut column_bytes) = (plan.source.candidate_count * results.len(), 0);
@@ -174,7 +176,10 @@ impl Query {
                     hit_count += collected.count_facet_entries();
                     column_bytes += count_bytes(parts);
                 }
-                ShardOutput::Values(_) | ShardOutput::Vectors(_) | ShardOutput::Alternatives(_) => {
+                ShardOutput::Values(_)
+                | ShardOutput::Vectors(_)
+                | ShardOutput::Alternatives(_)
+                | ShardOutput::Completions(_) => {
                     return false;
                 }
                 ShardOutput::Columns(parts) => column_bytes += count_bytes(parts),
@@ -204,7 +209,9 @@ impl Query {
                 }
                 ShardOutput::Values(shard_values) => values.extend(shard_values),
                 ShardOutput::Columns(rows) => parts.add_rows(rows),
-                ShardOutput::Vectors(_) | ShardOutput::Alternatives(_) => {
+                ShardOutput::Vectors(_)
+                | ShardOutput::Alternatives(_)
+                | ShardOutput::Completions(_) => {
                     return Err(Error::internal("a search got the result of a lookup"));
                 }
             }
@@ -345,6 +352,9 @@ impl Query {
                     .map_or(0, TermExpansion::count_lookups),
                 *limit,
             ),
+            Operation::CountCompletions(plan, _, limit) => {
+                Cost::for_completions(&self.snapshot, plan, *limit)
+            }
             _ => Cost::for_lookups(1, 1),
         };
         self.record_step("plan", 0);

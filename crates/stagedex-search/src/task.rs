@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Cancellation, RowAddress};
 use stagedex_index::Hit;
-use stagedex_text::AlternativeCounts;
+use stagedex_text::{AlternativeCounts, CompletionCounts, CompletionLookup};
 
 use crate::collector::{Collected, RowValues};
 use crate::output::OutputFormat;
@@ -30,6 +30,7 @@ impl ShardTask {
             Operation::ReadColumns { .. } | Operation::ReadValues { .. } => return 0,
             Operation::ReadVectors(_) => return 1,
             Operation::CountAlternatives(..) => return 2,
+            Operation::CountCompletions(..) => return 4,
             Operation::Repeat(_, request) if matches!(**request, RepeatedRequest::Copies(_)) => {
                 return 3;
             }
@@ -54,6 +55,8 @@ pub(crate) enum Operation {
     ReadVectors(Arc<VectorLookup>),
     /// Lists at most this many alternatives of each term of the plan's expansion.
     CountAlternatives(Arc<Plan>, usize),
+    /// Lists at most this many further completions in the rows that the plan selects.
+    CountCompletions(Arc<Plan>, Arc<CompletionLookup>, usize),
     Search(Arc<Plan>),
     Repeat(Arc<Plan>, Arc<RepeatedRequest>),
     ReadValues {
@@ -96,6 +99,7 @@ pub(crate) enum ShardOutput {
     Vectors(Vec<StoredVector>),
     /// For each term.
     Alternatives(Vec<AlternativeCounts>),
+    Completions(CompletionCounts),
     Candidates(Candidates),
     /// The final hits and their columns, from a search of all shards.
     Complete(Vec<Hit>, Collected, ProjectedRows),

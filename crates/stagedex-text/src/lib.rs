@@ -18,9 +18,10 @@ pub use definition::{check_column_list, is_text_type};
 pub use highlight::Highlighter;
 pub use index_type::TextIndex;
 pub use search::{
-    AlternativeCounter, AlternativeCounts, Alternatives, ColumnCombination, DeletedRows,
-    ExpansionOptions, FragmentRows, MAX_ALTERNATIVE_COUNT, MatchMode, PartMatches, RowBoost,
-    TermCounter, TermCounts, TermExpansion, TextCost, TextOutcome, TextQuery, TextRequest,
-    TextResult, TextScope, TextSegment, estimate_sum_cost, estimate_text_cost, find_best_sums,
-    keep_best_hits, merge_text_results, search_text, visit_text_matches,
+    AlternativeCounter, AlternativeCounts, Alternatives, ColumnCombination, CompletionCounter,
+    CompletionCounts, CompletionLookup, DeletedRows, ExpansionOptions, FragmentRows,
+    MAX_ALTERNATIVE_COUNT, MatchMode, PartMatches, RowBoost, TermCounter, TermCounts,
+    TermExpansion, TextCost, TextOutcome, TextQuery, TextRequest, TextResult, TextScope,
+    TextSegment, estimate_sum_cost, estimate_text_cost, find_best_sums, keep_best_hits,
+    merge_text_results, search_text, visit_text_matches,
 };

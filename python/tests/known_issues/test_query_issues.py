@@ -1,19 +1,8 @@
 """Open bugs that refuse a valid query, or omit its rows."""
 
-import itertools
-
-from stagedex import InvalidInputError, TextIndex
+from stagedex import InvalidInputError
 
 from . import mark_known_issue
-
-
-@mark_known_issue("A102: a prefix has only the 50 most frequent completions", strict=True)
-def test_prefix_finds_the_rows_of_a_filter_behind_more_frequent_completions(node):
-    words = ["mer" + "".join(letters) for letters in itertools.product("abcdefgh", repeat=2)]
-    rows = [{"id": key, "title": word, "shop": "large"} for key, word in enumerate(words * 2)]
-    node.create_table([*rows, {"id": 999, "title": "mermaid", "shop": "small"}], TextIndex("title"))
-    query = {"text": "mer", "prefix": True, "filter": "shop = 'small'", "consistency": "strong"}
-    assert [row["id"] for row in node.send_query(**query).require_success()["rows"]] == [999]
 
 
 @mark_known_issue("P102: a boost refuses dates that JSON Lines stored as strings", strict=True)

@@ -4,26 +4,11 @@ import signal
 
 import numpy as np
 import pyarrow as pa
-from stagedex import ScalarIndex, TextIndex
+from stagedex import ScalarIndex
 
 from . import mark_known_issue
 from .measurements import measure_cpu_seconds
 from .tables import append_parts, wait_until_loaded
-
-
-@mark_known_issue("H112: a text query scores every match if the best ones tie")
-def test_query_with_tied_scores_costs_about_as_much_as_one_without(node):
-    # Each row has both words. Only the best ten matches of "ranked" do not tie with the others.
-    titles = ["tied ranked ranked"] * 10 + ["tied ranked shoe"] * 100_000
-    node.create_table(pa.table({"id": range(len(titles)), "title": titles}), TextIndex("title"))
-
-    def measure_queries(word):
-        node.send_query(text=word, consistency="strong").require_success()
-        wait_until_loaded(node)
-        return measure_cpu_seconds(node, lambda: node.send_query(text=word).require_success(), 40)
-
-    ranked_seconds, tied_seconds = measure_queries("ranked"), measure_queries("tied")
-    assert tied_seconds <= 5 * max(ranked_seconds, 0.05)
 
 
 @mark_known_issue("H115: a query node plans all of its files again for each commit")

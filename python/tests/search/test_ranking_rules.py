@@ -1,5 +1,6 @@
 """Collapsing, boosts and alternatives choose among the rows of one ranking."""
 
+import itertools
 import json
 
 import numpy as np
@@ -157,3 +158,14 @@ def test_facet_bound_of_the_command_line_keeps_all_digits(cluster, table):
 def test_prefix_inside_the_unit_of_a_fraction(table, text, title):
     create_titles(table, ["pipe 1/2in", "lead .5cm", "pipe 3/4in"])
     assert list_values(table.search().text(text, operator="and", prefix=True)) == [title]
+
+
+def test_prefix_finds_selected_rows_behind_more_frequent_completions(table):
+    words = ["mer" + "".join(letters) for letters in itertools.product("abcdefgh", repeat=2)]
+    rows = [{"id": key, "title": word, "shop": "large"} for key, word in enumerate(words * 2)]
+    table.add([*rows, {"id": 999, "title": "plush mermaid", "shop": "small"}])
+    table.create_index(TextIndex("title")).wait()
+    filtered = table.search().text("mer", prefix=True).where("shop = 'small'")
+    assert list_values(filtered) == ["plush mermaid"]
+    conjunction = table.search().text("plush mer", operator="and", prefix=True)
+    assert list_values(conjunction) == ["plush mermaid"]

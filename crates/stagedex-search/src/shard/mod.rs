@@ -56,6 +56,15 @@ pub(crate) fn run_task(
                 *limit,
             )?)
         }
+        Operation::CountCompletions(plan, lookup, limit) => {
+            let (all_rows, filter) = (Filter::default(), plan.source.filter.as_ref());
+            let text_match_rows = find_text_match_rows(&context, &plan.source)?;
+            let shards = select_rows(&context, filter, &all_rows, &text_match_rows)?;
+            let source = &plan.get_text_sources()[0];
+            ShardOutput::Completions(text::count_completions(
+                &context, &shards, source, lookup, *limit,
+            )?)
+        }
         Operation::Search(plan) if context.has_all_shards() => {
             complete_query(&context, plan, task.format)?
         }
@@ -136,12 +145,7 @@ fn find_candidates(
             return Ok(candidates);
         }
     }
-    let find_rows = |&index: &u32| text_match::find_listed_rows(context, index, &plan.source);
-    let text_match_rows: Vec<_> = context
-        .shard_indexes
-        .iter()
-        .map(find_rows)
-        .collect::<Result<_>>()?;
+    let text_match_rows = find_text_match_rows(context, &plan.source)?;
     let shards = &select_rows(
         context,
         plan.source.filter.as_ref(),
@@ -221,6 +225,15 @@ fn rank_rows<'a>(
         _ => {}
     }
     Ok(())
+}
+
+/// Returns the listed rows of the source's filter in each shard.
+fn find_text_match_rows(
+    context: &TaskContext<'_>,
+    source: &SourcePlan,
+) -> Result<Vec<Vec<RowSet>>> {
+    let find_rows = |&index: &u32| text_match::find_listed_rows(context, index, source);
+    context.shard_indexes.iter().map(find_rows).collect()
 }
 
 fn select_rows<'a>(

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, FragmentId, Result, RowAddress, split_by_bytes};
-use stagedex_index::{RowFilter, get_deletion_key, scan_in_parallel};
+use stagedex_index::{RowFilter, SearchContext, get_deletion_key, scan_in_parallel};
 use stagedex_scalar::RowSet;
 use stagedex_text::{
-    AlternativeCounter, AlternativeCounts, DeletedRows, PartMatches, RowBoost, TextRequest,
-    TextResult, TextScope, TextSegment, find_best_sums, search_text, visit_text_matches,
+    AlternativeCounter, AlternativeCounts, CompletionCounter, CompletionCounts, CompletionLookup,
+    DeletedRows, PartMatches, RowBoost, TextRequest, TextResult, TextScope, TextSegment,
+    find_best_sums, search_text, visit_text_matches,
 };
 
 use super::segment_filter::SegmentFilter;
@@ -104,6 +105,35 @@ pub(super) fn count_alternatives<'a>(
         StepCounts::from_rows(lists.iter().map(AlternativeCounts::count_entries).sum())
     });
     Ok(lists)
+}
+
+/// Returns the first `limit` further completions in the selected rows, unless those have every alternative.
+pub(super) fn count_completions<'a>(
+    context: &'a TaskContext<'a>,
+    shards: &'a [ShardSelection<'a>],
+    source: &TextSource,
+    lookup: &CompletionLookup,
+    limit: usize,
+) -> Result<CompletionCounts> {
+    let step = context.start_step();
+    let mut counter = CompletionCounter::new(lookup, source.request.query());
+    for visit in [
+        CompletionCounter::find_alternatives,
+        CompletionCounter::count_completions,
+    ] {
+        if counter.has_absent_terms() {
+            visit_segments(context, shards, source, &source.request, |segments, _| {
+                visit(&mut counter, segments)
+            })?;
+        }
+    }
+    // A filter that failed has rejected rows which may match.
+    context.cache.check_cancellation()?;
+    let counts = counter.finish_counts(limit)?;
+    context.finish_step(step, "text_alternatives", || {
+        StepCounts::from_rows(counts.count_entries())
+    });
+    Ok(counts)
 }
 
 /// Passes each selected row that matches `plan` to `visit` once. The addresses of a batch ascend.

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-/// The most alternatives of one term.
+/// The most alternatives of one term in the table. A prefix can have as many more in the selected rows.
 pub const MAX_ALTERNATIVE_COUNT: usize = 50;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

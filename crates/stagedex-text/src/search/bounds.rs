@@ -321,7 +321,13 @@ impl<'a> BoundSearch<'a> {
     }
 
     #[inline(always)]
-    fn sum_lists(&mut self, clauses: &PartClauses<'_>, min_bound: u16, first_step: usize, selected_words: Option<&[u64]>) -> usize {
+    fn sum_lists(
+        &mut self,
+        clauses: &PartClauses<'_>,
+        min_bound: u16,
+        first_step: usize,
+        selected_words: Option<&[u64]>,
+    ) -> usize {
         let steps = &self.buffers.steps[first_step..];
         let posting_count = Step::compute_sum_cost(steps);
         let window = self.plan_window(

@@ -224,7 +224,11 @@ fn list_term_clauses<'a>(query: &TextQuery, clauses: &'a PartClauses<'_>) -> Vec
 }
 
 /// Returns at least one group. A document matches if it matches a clause of every group.
-fn group_clauses<'a>(query: &TextQuery, tokens: &[Vec<usize>], clauses: &'a PartClauses<'_>) -> Vec<Vec<&'a Clause>> {
+fn group_clauses<'a>(
+    query: &TextQuery,
+    tokens: &[Vec<usize>],
+    clauses: &'a PartClauses<'_>,
+) -> Vec<Vec<&'a Clause>> {
     if tokens.is_empty() {
         return vec![clauses.clauses.iter().collect()];
     }

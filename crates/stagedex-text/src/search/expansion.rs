@@ -10,6 +10,7 @@ use stagedex_core::{Error, IndexKind, Result};
 use stagedex_index::SearchContext;
 
 use super::alternatives::{Alternative, AlternativeCounts, Alternatives, MAX_ALTERNATIVE_COUNT};
+use super::completions::CompletionLookup;
 use super::edits::visit_near_terms;
 use super::query::{TextQuery, list_tokens};
 use super::request::TextSegment;
@@ -196,6 +197,33 @@ impl TermExpansion {
             .rules
             .binary_search_by(|it| it.term.as_bytes().cmp(term));
         found.is_err() && !is_stop_word_term(term)
+    }
+
+    pub(super) fn get_prefixes(&self, term_index: usize) -> &[String] {
+        &self.rules[term_index].prefixes
+    }
+
+    /// `term` starts with a prefix of the term at `term_index`. Returns `None` if it is no alternative.
+    pub(super) fn find_completion_cost(&self, term_index: usize, term: &[u8]) -> Option<u8> {
+        let exact_terms = &self.rules[term_index].exact_terms;
+        if str::from_utf8(term).is_ok_and(|term| exact_terms.contains(term)) {
+            return Some(0);
+        }
+        self.may_be_inexact_match(term).then_some(PREFIX_COST)
+    }
+
+    /// Returns a lookup for each prefix that may have more completions than `alternatives`.
+    pub fn list_completion_lookups(&self, alternatives: &Alternatives) -> Vec<CompletionLookup> {
+        let may_be_truncated = |&index: &usize| {
+            !self.rules[index].prefixes.is_empty()
+                && alternatives.0[index].len() == MAX_ALTERNATIVE_COUNT
+        };
+        let create_lookup = |term_index| CompletionLookup {
+            expansion: self.clone(),
+            term_index,
+        };
+        let indexes = (0..self.rules.len()).filter(may_be_truncated);
+        indexes.map(create_lookup).collect()
     }
 
     /// Whether the alternatives depend on the terms of the table.

@@ -91,7 +91,10 @@ fn find_min_consecutive_key(
         let row = loaded.get_row(document);
         if !later_rows.contains(&row) {
             later_rows = row..range_ends[range_ends.partition_point(|&end| end <= row)];
-            min_key = min_key.into_iter().chain(part.find_key(document, row)?).min();
+            min_key = min_key
+                .into_iter()
+                .chain(part.find_key(document, row)?)
+                .min();
         }
     }
     Ok(min_key)

@@ -10,11 +10,16 @@ use super::source::SelectiveFilter;
 /// A set with at most one in this many documents is a list, whose cost does not depend on the part's size.
 pub const SPARSE_DIVISOR: u32 = 256;
 
-/// Only a sparse set can be empty.
 pub enum MatchSet {
     /// `documents` ascend, and are below `capacity`.
-    Sparse { documents: Vec<u32>, capacity: u32 },
-    Dense { documents: DocumentSet, count: u32 },
+    Sparse {
+        documents: Vec<u32>,
+        capacity: u32,
+    },
+    Dense {
+        documents: DocumentSet,
+        count: u32,
+    },
 }
 
 impl From<DocumentSet> for MatchSet {
@@ -55,8 +60,15 @@ impl MatchSet {
         }
     }
 
+    pub fn count_documents(&self) -> u32 {
+        match self {
+            Self::Sparse { documents, .. } => documents.len() as u32,
+            Self::Dense { count, .. } => *count,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.as_list().is_some_and(<[u32]>::is_empty)
+        self.count_documents() == 0
     }
 
     pub fn as_list(&self) -> Option<&[u32]> {
@@ -134,13 +146,10 @@ impl Prefilter for MatchSet {
     }
 
     fn compute_max_selectivity(&self) -> f64 {
-        let (count, capacity) = match self {
-            Self::Sparse {
-                documents,
-                capacity,
-            } => (documents.len() as u32, *capacity),
-            Self::Dense { documents, count } => (*count, documents.capacity()),
+        let capacity = match self {
+            Self::Sparse { capacity, .. } => *capacity,
+            Self::Dense { documents, .. } => documents.capacity(),
         };
-        f64::from(count) / f64::from(capacity.max(1))
+        f64::from(self.count_documents()) / f64::from(capacity.max(1))
     }
 }

@@ -154,23 +154,11 @@ impl PartMatches<'_> {
 
     /// Returns the part's row of each match, in the order of the documents.
     fn map_documents(&self) -> Result<Vec<u32>> {
-        let (
-            OpenPart {
-                location,
-                header,
-                loaded,
-                ..
-            },
-            mut rows,
-        ) = (self.part, self.documents.list_documents());
-        let packed_rows = match loaded {
-            _ if rows.is_empty() => return Ok(rows),
-            Some(part) => part.rows.clone(),
-            None => {
-                let request = (location.file(), header.sections.rows.clone());
-                location.files().read_ranges(&[request])?.remove(0)
-            }
-        };
+        let (header, mut rows) = (self.part.header, self.documents.list_documents());
+        if rows.is_empty() {
+            return Ok(rows);
+        }
+        let packed_rows = self.part.load_packed_rows()?;
         let (width, document_count) = (header.get_row_width(), header.document_count);
         for row in &mut rows {
             *row = unpack_value(&packed_rows, width, *row).min(document_count - 1);

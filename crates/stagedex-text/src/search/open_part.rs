@@ -1,17 +1,23 @@
 //! The view of a part that scoring uses, whether the part is loaded or read by ranges.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use stagedex_core::{Error, FileRef, FileSource, Key, RangeRequest, Result};
 use stagedex_index::Prefilter;
 
 use super::deleted_rows::DeletedRows;
 use super::request::TextSegment;
+use crate::format::loading::load_part;
 use crate::format::part::{
     FileKind, KeysLocation, PartHeader, PositionsLocation, TextPart, create_postings_error,
 };
 use crate::format::positions::PositionBytes;
 use crate::format::term_group::Payload;
+
+/// A filter that passes more rows is applied only to the candidates with the highest bounds.
+const MAX_PREFILTER_SELECTIVITY: f64 = 0.25;
 
 #[derive(Clone, Copy)]
 pub struct PartLocation<'a> {
@@ -33,6 +39,13 @@ impl<'a> PartLocation<'a> {
     pub fn find_deleted_rows(&self, header: &PartHeader) -> Option<(&'a dyn DeletedRows, u128)> {
         let rows = self.segment.deleted_rows?;
         Some((rows, rows.compute_key(&header.fragment_ordinals)?))
+    }
+
+    /// Loads a part of format 1, without caching it.
+    pub fn convert_part(&self) -> Result<Arc<TextPart>> {
+        let file = self.file();
+        self.segment.context.try_grow(3 * file.content_length)?;
+        load_part(file, self.files()).map(Arc::new)
     }
 
     /// Whether one request can read from both parts.
@@ -92,6 +105,32 @@ impl<'a> OpenPart<'a> {
             ..
         } = self.location;
         (!self.is_excerpt).then(|| segment.filter.open_prefilter(file_index))?
+    }
+
+    /// Returns the prefilter if it rejects most documents, and the estimated fraction that passes the filter.
+    /// Returns `None` if no document passes.
+    #[inline]
+    pub fn choose_prefilter(&self) -> Option<(Option<Box<dyn Prefilter + 'a>>, f64)> {
+        let filter = self.location.segment.filter;
+        if filter.count_candidates() == Some(0) {
+            return None;
+        }
+        let prefilter = self.open_prefilter();
+        let max_selectivity = prefilter
+            .as_ref()
+            .map_or(1.0, |it| it.compute_max_selectivity());
+        let selectivity = filter.selectivity().min(max_selectivity);
+        let prefilter = prefilter.filter(|_| selectivity < MAX_PREFILTER_SELECTIVITY);
+        (max_selectivity > 0.0).then_some((prefilter, selectivity))
+    }
+
+    /// Returns the packed row of each document, which it reads unless the part is loaded.
+    pub fn load_packed_rows(&self) -> Result<Bytes> {
+        if let Some(part) = self.loaded {
+            return Ok(part.rows.clone());
+        }
+        let request = (self.location.file(), self.header.sections.rows.clone());
+        Ok(self.location.files().read_ranges(&[request])?.remove(0))
     }
 
     /// Returns the key of `document`, which is at `row`, if it needs no read.

@@ -27,9 +27,6 @@ const MAX_BATCH_LOOKUP_COUNT: usize = 8192;
 /// The lookups of a document in a query of words. Further lists are short, and cost little.
 const WORD_LOOKUP_COUNT: usize = 16;
 
-/// A filter that passes more rows is applied only to the candidates with the highest bounds.
-const MAX_PREFILTER_SELECTIVITY: f64 = 0.25;
-
 /// Clearing a set takes time for all of its capacity, so a larger one is freed.
 const MAX_CLEARED_COUNT: usize = 2048;
 
@@ -127,20 +124,10 @@ impl<'a> PartSearch<'a> {
         clauses: &PartClauses<'_>,
     ) -> Result<()> {
         let part = &parts[part_index];
-        let (header, filter) = (part.header, part.location.segment.filter);
-        if filter.count_candidates() == Some(0) {
+        let Some((prefilter, selectivity)) = part.choose_prefilter() else {
             return Ok(());
-        }
-        let prefilter = part.open_prefilter();
-        let max_selectivity = prefilter
-            .as_ref()
-            .map_or(1.0, |it| it.compute_max_selectivity());
-        if max_selectivity == 0.0 {
-            return Ok(());
-        }
-        let selectivity = filter.selectivity().min(max_selectivity);
-        let prefilter = prefilter.filter(|_| selectivity < MAX_PREFILTER_SELECTIVITY);
-        let prefilter = prefilter.as_deref();
+        };
+        let (header, prefilter) = (part.header, prefilter.as_deref());
         let row_filter = prefilter.map(|prefilter| SelectiveFilter {
             prefilter,
             selectivity,
@@ -151,7 +138,10 @@ impl<'a> PartSearch<'a> {
         if !query.required_tokens.is_empty() {
             let matcher = &mut self.buffers.clause_matcher;
             let documents = matcher.find_documents(query, &query.required_tokens, part, clauses)?;
-            if matches.insert(documents.apply_prefilter(prefilter)).is_empty() {
+            if matches
+                .insert(documents.apply_prefilter(prefilter))
+                .is_empty()
+            {
                 return Ok(());
             }
         }

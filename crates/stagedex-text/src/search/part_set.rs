@@ -122,6 +122,25 @@ impl<'a> PartSet<'a> {
         self.visit_stored_parts(&Vec::from_iter(&self.stored), visit)
     }
 
+    /// Passes each part to `visit`, none as an excerpt. It converts one whole part of format 1 at a time.
+    pub fn visit_whole_parts(
+        &self,
+        mut visit: impl FnMut(&OpenPart<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut visit_loaded = |parts: &[LoadedPart<'_>]| {
+            let payloads = find_loaded_payloads(parts, self.query);
+            let parts = open_loaded_parts(parts, &payloads, self.query);
+            parts.iter().try_for_each(&mut visit)
+        };
+        visit_loaded(&self.loaded)?;
+        for &location in &self.unconverted {
+            visit_loaded(&[(location, location.convert_part()?)])?;
+        }
+        self.visit_stored_parts(&Vec::from_iter(&self.stored), |parts| {
+            parts.iter().try_for_each(&mut visit)
+        })
+    }
+
     /// Returns the statistics of the live rows of the counted segments, and those of all segments.
     pub fn collect_statistics(
         &self,

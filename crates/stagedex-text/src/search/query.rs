@@ -88,6 +88,11 @@ impl TextQuery {
         self.columns.len() * self.terms.len()
     }
 
+    /// Whether a row must match several tokens.
+    pub fn has_required_tokens(&self) -> bool {
+        !self.required_tokens.is_empty()
+    }
+
     /// A clause is one term, or one phrase, in one column. Clauses are ordered by column.
     pub(crate) fn count_column_clauses(&self) -> usize {
         if self.phrases.is_empty() {

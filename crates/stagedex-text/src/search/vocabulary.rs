@@ -16,7 +16,6 @@ use super::request::TextSegment;
 use super::stored_part::read_prefix_records;
 use crate::format::dictionary::visit_prefixed_terms;
 use crate::format::frequency_table::add_counts;
-use crate::format::loading::load_part;
 use crate::format::part::{FileKind, PartHeader, TextPart};
 use crate::format::postings::PayloadReader;
 
@@ -189,8 +188,7 @@ impl VocabularyReader<'_> {
             Some(part) => part,
             // The terms of format 1 have no order.
             None if FileKind::from_file(file) == FileKind::Format1Part => {
-                self.cache.try_grow(3 * file.content_length)?;
-                Arc::new(load_part(file, location.files())?)
+                location.convert_part()?
             }
             None => {
                 let (footer, records) = read_prefix_records(location, prefix)?;

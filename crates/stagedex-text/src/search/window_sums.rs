@@ -117,7 +117,13 @@ impl WindowSums {
                 .end
                 .min((start + 1).next_multiple_of(BLOCK_LENGTH as u32));
             self.sum_block(end - self.get_first_block_start());
-            self.drain_block(start as usize..end as usize, shift, bitmaps, selected_words, output);
+            self.drain_block(
+                start as usize..end as usize,
+                shift,
+                bitmaps,
+                selected_words,
+                output,
+            );
             start = end;
         }
         let unit = 1.0 / self.scale;

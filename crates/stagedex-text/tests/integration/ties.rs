@@ -193,8 +193,11 @@ fn hits_equal_the_first_of_all_matches() {
         let segments = build_segments(&rows, order, random);
         for _ in 0..15 {
             let modes = [MatchMode::Words, MatchMode::AllWords, MatchMode::Phrase];
-            let words = (0..random.random_range(1..4)).map(|_| *WORDS.choose(random).unwrap());
-            let text = Vec::from_iter(words).join(" ");
+            let row = rows.choose(random).unwrap().iter().flatten();
+            let words = row.flat_map(|text| text.split_whitespace());
+            let mut words = Vec::from_iter(words.take(random.random_range(1..4)));
+            words.extend(WORDS.choose(random).filter(|_| random.random_bool(0.3)));
+            let text = words.join(" ");
             let factors = match random.random_range(0..8) {
                 0 => Some(vec![1.0]),
                 1 => Some(vec![1.0, 2.0, MAX_FACTOR]),

@@ -25,8 +25,12 @@ pub const TIME_TEXTS: [(&str, u32); 7] = [
     ("2025-01-01T00:00:00.5Z", 5),
 ];
 
+pub const EQUAL_TITLES: [&str; 3] = ["w1 w2", "w1 w3", "w2 w1 w1"];
+
 pub struct Catalog {
     pub table: TestTable,
+    /// Whether most new rows get one of a few titles, and no notes.
+    pub has_equal_texts: bool,
     rows: Vec<(RowAddress, Value)>,
 }
 
@@ -123,6 +127,7 @@ impl Catalog {
         ]);
         Self {
             table: TestTable::new(schema),
+            has_equal_texts: false,
             rows: Vec::new(),
         }
     }
@@ -150,7 +155,13 @@ impl Catalog {
     pub fn append_rows(&mut self, ids: &[i64], fragment_row_count: usize, random: &mut StdRng) {
         let schema = create_arrow_schema(&self.table.manifest.schema).unwrap();
         for ids in ids.chunks(fragment_row_count) {
-            let rows = Vec::from_iter(ids.iter().map(|&id| generate_row(id, random)));
+            let mut rows = Vec::from_iter(ids.iter().map(|&id| generate_row(id, random)));
+            for row in &mut rows {
+                if self.has_equal_texts && random.random_bool(0.99) {
+                    (row["title"], row["notes"]) =
+                        (json!(EQUAL_TITLES.choose(random)), Value::Null);
+                }
+            }
             let fields = schema.fields().iter();
             let columns = fields
                 .map(|it| create_array(rows.iter().map(|row| &row[it.name()]), it.data_type()));

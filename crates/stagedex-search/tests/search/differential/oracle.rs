@@ -203,11 +203,11 @@ pub fn answer_query(
 ) -> (Value, Vec<f32>) {
     let is_eligible =
         |row: &Value| (filters.filter)(row) == Some(true) && row["id"] != request["vector_key"];
-    let eligible = (0..rows.len()).filter(|&row| is_eligible(rows[row]));
+    let eligible = Vec::from_iter((0..rows.len()).filter(|&row| is_eligible(rows[row])));
     let text = request
         .get("text_columns")
-        .map(|_| TextModel::new(rows, request, tokenizer_version));
-    let (matches, scores) = find_matches(rows, eligible.collect(), request, text.as_ref());
+        .map(|_| TextModel::new(rows, &eligible, request, tokenizer_version));
+    let (matches, scores) = find_matches(rows, eligible, request, text.as_ref());
     let matches = Vec::from_iter(matches.into_iter().map(|row| rows[row]));
     let scores = scores.into_iter().map(|(row, score)| {
         (

@@ -44,7 +44,7 @@ fn compute_distance(left: &[char], right: &[char], max_distance: u32) -> Option<
     distances.min().map(|distance| distance + 1)
 }
 
-fn find_cost(request: &Value, (word, is_last): (&str, bool), token: &str) -> Option<u32> {
+fn find_cost(request: &Value, (word, is_prefix): (&str, bool), token: &str) -> Option<u32> {
     if token == word || list_words(&request["synonyms"][word]).contains(&token) {
         return Some(0);
     }
@@ -56,7 +56,7 @@ fn find_cost(request: &Value, (word, is_last): (&str, bool), token: &str) -> Opt
         _ => 2,
     };
     let max_edits = max_edits.min(request["max_edits"].as_u64().unwrap_or(0) as u32);
-    let is_completion = request["prefix"] == true && is_last && token.starts_with(word);
+    let is_completion = is_prefix && token.starts_with(word);
     is_completion
         .then_some(1)
         .or_else(|| compute_distance(&word_characters, &token_characters, max_edits))
@@ -110,7 +110,13 @@ pub struct TextModel<'a> {
 }
 
 impl<'a> TextModel<'a> {
-    pub fn new(rows: &[&'a Value], request: &'a Value, tokenizer_version: u32) -> Self {
+    /// `eligible` has the indexes of the rows that pass the filter.
+    pub fn new(
+        rows: &[&'a Value],
+        eligible: &[usize],
+        request: &'a Value,
+        tokenizer_version: u32,
+    ) -> Self {
         let create_column = |name: &str| {
             let documents = Vec::from_iter(
                 rows.iter()
@@ -148,12 +154,15 @@ impl<'a> TextModel<'a> {
         if request.get("phrase").is_none() || phrase.len() == 1 {
             phrase.clear();
         }
-        let list_alternatives = |word: &str| {
+        let is_completed = |word: &str| {
+            let is_repeated = words.iter().filter(|it| **it == word).count() > 1;
+            request["prefix"] == true
+                && words.last() == Some(&word)
+                && !(is_repeated && request["operator"] == "and")
+        };
+        let list_alternatives = |word: &str, vocabulary: &BTreeMap<&'a str, usize>| {
             let entries = vocabulary.iter().filter_map(|(&token, &frequency)| {
-                let is_repeated = words.iter().filter(|it| **it == word).count() > 1;
-                let is_last =
-                    words.last() == Some(&word) && !(is_repeated && request["operator"] == "and");
-                let cost = find_cost(request, (word, is_last), token)?;
+                let cost = find_cost(request, (word, is_completed(word)), token)?;
                 (token == word || !words.contains(&token)).then_some(())?;
                 Some((cost, Reverse(frequency), token))
             });
@@ -161,7 +170,37 @@ impl<'a> TextModel<'a> {
             BTreeMap::from_iter(first_entries.map(|(cost, _, token)| (token, cost)))
         };
         let distinct_words = Vec::from_iter(BTreeSet::from_iter(words.clone()));
-        let alternatives = Vec::from_iter(distinct_words.iter().copied().map(list_alternatives));
+        let mut alternatives = Vec::from_iter(
+            distinct_words
+                .iter()
+                .map(|word| list_alternatives(word, &vocabulary)),
+        );
+        if let Some(index) = distinct_words.iter().position(|word| is_completed(word)) {
+            let (word, mut counts) = (distinct_words[index], BTreeMap::<_, usize>::new());
+            for &row in eligible {
+                let terms = columns
+                    .iter()
+                    .map(|it| BTreeSet::from_iter(list_terms(&it.documents[row])));
+                let terms = Vec::from_iter(terms.flatten());
+                let has_word =
+                    |other: usize| terms.iter().any(|it| alternatives[other].contains_key(it));
+                let mut others = (0..alternatives.len()).filter(|&other| other != index);
+                if request["operator"] != "and" || others.all(has_word) {
+                    terms
+                        .into_iter()
+                        .for_each(|term| *counts.entry(term).or_default() += 1);
+                }
+            }
+            if alternatives[index]
+                .keys()
+                .any(|term| !counts.contains_key(term))
+            {
+                counts.retain(|term, _| {
+                    term.starts_with(word) && !alternatives[index].contains_key(term)
+                });
+                alternatives[index].extend(list_alternatives(word, &counts));
+            }
+        }
         let list_max_frequencies = |costs: &BTreeMap<&str, u32>| {
             let find_max = |column: &Column<'_>| {
                 costs
