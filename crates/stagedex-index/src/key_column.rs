@@ -195,6 +195,16 @@ impl KeyColumn {
         row.map(|row| self.get_key(row))
     }
 
+    /// Removes the `rows` whose keys are greater than `max_key`, without allocating them.
+    pub fn retain_rows_up_to(&self, rows: &mut Vec<u32>, max_key: &Key) {
+        match (self.header.tag, max_key) {
+            (TEXT_TAG, Key::Text(max)) => {
+                rows.retain(|&row| self.get_text(row as usize) <= max.as_bytes());
+            }
+            _ => rows.retain(|&row| self.get_key(row as usize) <= *max_key),
+        }
+    }
+
     #[inline]
     fn get_word(&self, row: usize) -> u64 {
         let words = &self.bytes[self.header.get_word_offset(0)..];

@@ -336,7 +336,6 @@ impl<'a> BoundSearch<'a> {
             steps.len(),
             MAX_WINDOW_POSTING_COUNT,
         );
-        self.rest.start = window.end;
         let BoundBuffers {
             factors,
             steps,
@@ -364,7 +363,7 @@ impl<'a> BoundSearch<'a> {
             }
         }
         let remaining = ListBound::sum_steps(&steps[..first_step]);
-        sums.take_candidates(
+        self.rest.start = sums.take_candidates(
             factors,
             (&bitmap_steps, &bitmaps),
             (remaining, min_bound),

@@ -58,9 +58,15 @@ impl TieCutoff {
     /// Whether no row with at most `max_factor` and at least `min_key` can be a hit.
     #[inline]
     pub fn excludes(&self, max_factor: f32, min_key: Option<&Key>) -> bool {
-        let mut limits = self.max_key.iter().zip(min_key);
-        self.score * max_factor < self.threshold
-            || limits.any(|(max, key)| max.scale * max_factor <= max.max_value && *key > max.key)
+        let keys = self.get_max_key(max_factor).zip(min_key);
+        self.score * max_factor < self.threshold || keys.is_some_and(|(max, min)| min > max)
+    }
+
+    /// Returns the greatest key that a hit with at most `max_factor` can have, if there is one.
+    #[inline]
+    pub fn get_max_key(&self, max_factor: f32) -> Option<&Key> {
+        let max = self.max_key.as_ref()?;
+        (max.scale * max_factor <= max.max_value).then_some(&max.key)
     }
 }
 

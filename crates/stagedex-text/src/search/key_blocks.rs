@@ -9,7 +9,7 @@ use stagedex_index::{compute_object_key, get_file_key};
 use super::open_part::OpenPart;
 use crate::format::part::TextPart;
 
-const BLOCK_LENGTH: u32 = 1024;
+const BLOCK_LENGTH: u32 = 256;
 
 /// Reading the keys of fewer than one in this many documents costs less than finding every block's smallest.
 const MIN_TIED_DIVISOR: u32 = 64;

@@ -19,11 +19,9 @@ use crate::memory::reserve_values;
 /// Most searches score fewer documents of a part, in addition to twice their limit, and count none.
 const MIN_CLASS_LENGTH: usize = 32;
 
-/// Scoring a document costs as much as inserting about this many postings, or words, into a set.
+/// Scoring a document costs as much as inserting about this many postings into a set, or all passes over
+/// this many of its words.
 const SCORE_POSTING_COUNT: u64 = 128;
-
-/// The passes over the words of a set for each clause, and once more for the class.
-const SET_PASS_COUNT: u64 = 4;
 
 /// Bounds the memory of the counts.
 const MAX_COUNTED_CLASS_COUNT: usize = 4096;
@@ -94,7 +92,7 @@ impl ClassCounter {
 
 /// Estimates the cost of [`find_class_documents`], in postings.
 fn estimate_class_cost(header: &PartHeader, clauses: &PartClauses<'_>) -> u64 {
-    let set_cost = u64::from(header.document_count / 64) * SET_PASS_COUNT;
+    let set_cost = u64::from(header.document_count / 64);
     let get_list_cost = |list: &DocumentList<'_>| match list.as_bitmap() {
         Some(_) => 0,
         None => u64::from(list.length()),

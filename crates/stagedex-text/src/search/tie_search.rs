@@ -14,6 +14,9 @@ use crate::format::part::{KeysLocation, TextPart};
 /// Bounds the memory of the documents whose keys are compared at once, unless the limit is greater.
 const MAX_PENDING_COUNT: usize = 1 << 16;
 
+/// Cancellation is checked once for this many blocks.
+const CHECK_INTERVAL: usize = 32;
+
 struct TiedDocument {
     /// At least its boost.
     max_factor: f32,
@@ -57,16 +60,26 @@ impl PartSearch<'_> {
         }
         let blocks = KeyBlocks::load(part, loaded, documents.count_documents())?;
         let (mut max_pending_count, mut block_documents) = (limit, Vec::new());
-        for (min_key, block) in KeyBlocks::iterate_blocks(blocks.as_deref(), documents.capacity()) {
+        let blocks = KeyBlocks::iterate_blocks(blocks.as_deref(), documents.capacity());
+        for (index, (min_key, block)) in blocks.enumerate() {
+            if index.is_multiple_of(CHECK_INTERVAL) {
+                self.context.check_cancellation()?;
+            }
             if class.cutoff.excludes(max_factor, min_key) {
                 break;
             }
             block_documents.clear();
             documents.append_documents(block, &mut block_documents);
+            if let Some((keys, max_key)) = loaded
+                .keys
+                .as_ref()
+                .zip(class.cutoff.get_max_key(max_factor))
+            {
+                keys.retain_rows_up_to(&mut block_documents, max_key);
+            }
             if block_documents.is_empty() {
                 continue;
             }
-            self.context.check_cancellation()?;
             self.add_pending(part, loaded, &block_documents, &mut class)?;
             if class.pending.len() >= max_pending_count {
                 self.score_pending((parts, part_index), clauses, &mut class)?;

@@ -19,6 +19,9 @@ const BLOCK_LENGTH: usize = 64 * STRIPE_LENGTH;
 /// Keeps the offset of a document in its window within 24 bits.
 pub const MAX_WINDOW_LENGTH: u32 = 1 << 23;
 
+/// Scoring this many candidates raises the threshold, or shows that they tie, before more are listed.
+const MAX_CANDIDATE_COUNT: usize = 1 << 14;
+
 /// The loads of this many postings precede their stores.
 const UNROLL_COUNT: usize = 8;
 
@@ -98,7 +101,8 @@ impl WindowSums {
     }
 
     /// Adds `bitmaps`, and writes the documents whose sum, plus `remaining`, reaches `min_bound` to `output`.
-    /// It omits those whose bit in `selected_words` is zero.
+    /// It omits those whose bit in `selected_words` is zero. Returns the end of the documents that it has summed,
+    /// which precedes that of the window if they have [`MAX_CANDIDATE_COUNT`] candidates.
     #[inline(always)]
     pub fn take_candidates(
         &mut self,
@@ -107,11 +111,11 @@ impl WindowSums {
         (remaining, min_bound): (ListBound, u16),
         selected_words: Option<&[u64]>,
         output: &mut Candidates,
-    ) {
+    ) -> u32 {
         let shift = self.fill_tables(factors, bitmap_steps, remaining, min_bound);
         output.count = 0;
         let mut start = self.window.start - self.window.start % STRIPE_LENGTH as u32;
-        while start < self.window.end {
+        while start < self.window.end && output.count < MAX_CANDIDATE_COUNT {
             let end = self
                 .window
                 .end
@@ -134,6 +138,7 @@ impl WindowSums {
                 sum => ((sum as f32 * unit) as u16).saturating_add(2).into(),
             };
         }
+        start
     }
 
     /// A document shifted right by the result is its index in the tables.

@@ -59,7 +59,7 @@ fn create_keys(order: KeyOrder, row_count: usize, random: &mut StdRng) -> ArrayR
     }
 }
 
-fn build_segments(rows: &[Row], order: KeyOrder, random: &mut StdRng) -> Segments {
+fn store_segments(rows: &[Row], order: KeyOrder, random: &mut StdRng) -> Segments {
     let (batch, length) = (create_batch(0.., rows), rows.len() / FRAGMENT_COUNT);
     let mut columns = batch.columns().to_vec();
     columns[0] = create_keys(order, rows.len(), random);
@@ -74,7 +74,11 @@ fn build_segments(rows: &[Row], order: KeyOrder, random: &mut StdRng) -> Segment
         build.path_prefix = segments.len().to_string();
         segments.push(build.build_segment().unwrap());
     }
-    Segments::new(segments, &build.files).load_files().unwrap()
+    Segments::new(segments, &build.files)
+}
+
+fn build_segments(rows: &[Row], order: KeyOrder, random: &mut StdRng) -> Segments {
+    store_segments(rows, order, random).load_files().unwrap()
 }
 
 fn hash_address(address: RowAddress) -> u64 {
@@ -269,4 +273,43 @@ fn search_tests_few_of_the_rows_that_tie() {
             }
         }
     }
+}
+
+/// The sums of these parts end early in several windows. The few best rows are spread over all of them.
+#[test]
+fn windows_with_many_candidates_omit_no_row() {
+    let create_row = |index: usize| {
+        let title = ["red shoe", "blue shoe", "red blue", "red"][index % 4];
+        [
+            Some(title.into()),
+            index.is_multiple_of(9973).then(|| "red".into()),
+        ]
+    };
+    let rows = Vec::from_iter((0..400_000).map(create_row));
+    let segments = build_segments(&rows, KeyOrder::Shuffled, &mut StdRng::seed_from_u64(1));
+    let search = Search {
+        segments: &segments,
+        query: create_query(MatchMode::Words, "red blue shoe"),
+        filter: CountingFilter::new(1),
+        boost: None,
+    };
+    let all_hits = search.find_hits(rows.len(), false);
+    assert_eq!(all_hits.len(), rows.len());
+    assert!(search.find_hits(100, false) == all_hits[..100]);
+}
+
+/// An expected failure (H112).
+#[test]
+#[should_panic(expected = "tested every tied row")]
+fn known_issue_search_of_stored_parts_tests_few_of_the_rows_that_tie() {
+    let rows = vec![[Some("shoe".into()), None]; 20_000];
+    let search = Search {
+        segments: &store_segments(&rows, KeyOrder::Ascending, &mut StdRng::seed_from_u64(1)),
+        query: create_query(MatchMode::Words, "shoe"),
+        filter: CountingFilter::new(1),
+        boost: None,
+    };
+    assert_eq!(search.find_hits(10, false).len(), 10);
+    let count = search.filter.tested_count.load(Relaxed);
+    assert!(count < rows.len(), "the search tested every tied row");
 }
