@@ -159,7 +159,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A61 | A replacement keeps an obsolete row of a repeated key after a compaction | Fixed | [1](../replace-if-greater.md#following-rows-through-compactions) |
 | A100 | Low recall under filters and after writes | Partly fixed | [1](a100-vector-recall.md), [2](n4-rebuild-forgets-sampled-queries.md) |
 | A101 | `collapse` restarts the ranks | Fixed | [1](a101-collapse-restarts-ranks.md) |
-| A102 | Alternatives match or rank wrongly | Partly fixed | [1](a102-rules-of-alternatives.md) |
+| A102 | Alternatives match or rank wrongly | Fixed | [1](a102-rules-of-alternatives.md) |
 | A103 | One cell makes a CSV column text | Fixed | [1](a103-one-field-makes-a-column-text.md) |
 | A104 | A `vector_key` query misses its own write | Fixed | [1](a104-vector-key-misses-own-write.md) |
 | A105 | Large boosts overflow, and a facet's bound is rounded | Fixed | [1](a105-large-boosts-and-long-bounds.md) |
@@ -271,7 +271,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H109 | A lasting answer counts as an endless outage | Open | |
 | H110 | A cancelled step leaves things behind | Open | |
 | H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
-| H112 | Queries cost time for every row | Open | |
+| H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md) |
 | H113 | Writes fail or slow a large `replace` | Partly fixed | [1](../whole-key-resolution.md) |
 | H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
 | H115 | Each commit costs a query node time for all files | Open | |
