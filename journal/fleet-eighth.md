@@ -137,7 +137,7 @@ The stall after the commit did not recur, but the routing fix was not exercised:
 
 ## A plan for 2 billion rows
 
-It has not run. [A fourth attempt](time-breakdown.md) at an eighth met the p99 without failing query nodes, and used the rest of the budget. All figures below are extrapolations from the first attempt, whose hosts built a row in two thirds of the time of the later ones.
+[A smaller fleet](fleet-full-size.md) ran it later. [A fourth attempt](time-breakdown.md) at an eighth met the p99 without failing query nodes, and used the rest of the budget. All figures below are extrapolations from the first attempt, whose hosts built a row in two thirds of the time of the later ones.
 
 | Role | Machines | Cores | Reason |
 | --- | --: | --: | --- |

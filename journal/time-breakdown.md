@@ -1,6 +1,6 @@
 # Where the time goes
 
-The job is a rebuild of three indexes under 5,000 queries a second, with one worker killed, one paused for 40 s, and 1.5% of the rows appended. **The table has 250 million rows, an eighth of the full size.** The full size needs [734 core-hours or more](fleet-eighth.md#a-plan-for-2-billion-rows), and 360 were left.
+The job is a rebuild of three indexes under 5,000 queries a second, with one worker killed, one paused for 40 s, and 1.5% of the rows appended. **The table has 250 million rows, an eighth of the full size.** [The full size](fleet-full-size.md) has its own tables.
 
 The figures are from one run of `13f6f06f` with thin LTO: 50 workers and 90 stores of one core, and 11 shards on 77 query nodes of 8 cores. They are virtual machines on shared AMD EPYC hosts, whose speeds differ by a factor of two, and their network is a tunnel on their own cores. [This command](../benchmarks/fleet/README.md#where-the-time-goes) prints the tables, with a few more rows:
 
