@@ -1,5 +1,5 @@
 //! `auto_index`: merges the small segments and tiny fragments of appends, and covers fragments that have none.
-//! It also writes the key lookups that are too large for a write.
+//! It also writes the key lookups that are too large for a write, even for a table that has it turned off.
 
 use std::sync::Arc;
 
@@ -36,6 +36,10 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
 }
 
 pub(crate) fn is_key_lookup_merge_due(term: &Term, state: &TableState) -> bool {
+    // A table that has no other work for `auto_index` gets no further version until a write searches it.
+    let is_searched = state.head.latest.is_some_and(|version| {
+        version.operation.is_row_write() && version.operation != Operation::Append
+    });
     let needs_merge = |manifest: &Arc<Manifest>| {
         let planner = RoundPlanner {
             options: &term.options,
@@ -43,7 +47,8 @@ pub(crate) fn is_key_lookup_merge_due(term: &Term, state: &TableState) -> bool {
             fleet: term.dispatcher.inspect(Scheduler::summarize_fleet),
             task_row_count: None,
         };
-        planner.plan_key_lookup_merges(manifest).is_some()
+        (is_searched || manifest.auto_index && !manifest.indexes.is_empty())
+            && planner.plan_key_lookup_merges(manifest).is_some()
     };
     !state.head.has_open_transaction(Operation::AutoIndex)
         && state.manifest.as_ref().is_some_and(needs_merge)
@@ -53,7 +58,8 @@ fn iterate_due_indexes(manifest: &Manifest) -> impl Iterator<Item = &Index> {
     // An uncovered fragment makes its index due in any shard.
     let mut shard_map = ShardMap::new(1);
     manifest.indexes.iter().filter(move |index| {
-        !select_fragments(manifest, index, index.count_shards(), &mut shard_map).is_empty()
+        manifest.auto_index
+            && !select_fragments(manifest, index, index.count_shards(), &mut shard_map).is_empty()
     })
 }
 
@@ -100,6 +106,9 @@ impl BuildKind for AutoIndex {
     }
 
     fn plan_compaction(&self, _: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        if !self.base.auto_index {
+            return Ok(Vec::new());
+        }
         let groups = select_tiny_groups(&self.base);
         Ok(Vec::from_iter(plan_rewrites(&self.base.schema, &groups)))
     }
@@ -117,7 +126,8 @@ impl BuildKind for AutoIndex {
         };
         let plan_jobs = |manifest: &Manifest, mut shard_map| {
             let mut plans = Vec::new();
-            for (index, base_index) in manifest.indexes.iter().zip(&self.base.indexes) {
+            let indexes = manifest.indexes.iter().zip(&self.base.indexes);
+            for (index, base_index) in indexes.filter(|_| manifest.auto_index) {
                 let shards =
                     select_fragments(manifest, index, base_index.count_shards(), &mut shard_map);
                 plans.extend(planner.plan_extension(&self.base, base_index, &shards)?);
@@ -146,23 +156,9 @@ impl BuildKind for AutoIndex {
                 updates.push(self.create_update(index, built, view.logged));
             }
         }
-        // The commit attaches derived files to fragments, so any index can carry the key lookups.
         let key_lookups = view.logged.list_key_lookups();
-        if let Some(update) = updates.first_mut() {
-            update.derived_files.extend(key_lookups);
-        } else if let Some(index) = self
-            .base
-            .indexes
-            .first()
-            .filter(|_| !key_lookups.is_empty())
-        {
-            updates.push(IndexUpdate {
-                name: index.spec.name.clone(),
-                build_id: index.build_id,
-                replaced_segments: Vec::new(),
-                new_segments: Vec::new(),
-                derived_files: key_lookups,
-            });
+        if !key_lookups.is_empty() {
+            updates.push(IndexUpdate::from_derived_files(key_lookups));
         }
         Ok(Change::AutoIndex(updates))
     }

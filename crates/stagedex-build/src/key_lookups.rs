@@ -22,9 +22,6 @@ impl RoundPlanner<'_> {
     /// Returns the merges that writers leave to `auto_index`. Every worker can hold each, because the
     /// lookups of a divided task would be due again.
     pub fn plan_key_lookup_merges(&self, manifest: &Manifest) -> Option<JobPlan> {
-        if !manifest.auto_index || manifest.indexes.is_empty() {
-            return None;
-        }
         self.plan_lookup_job(&self.options.planner.plan_key_lookup_merges(
             self.schema,
             &manifest.fragments.to_vec(),

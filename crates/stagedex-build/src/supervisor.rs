@@ -26,6 +26,7 @@ use crate::term::{MAX_CONCURRENT_TABLE_COUNT, Term};
 use crate::{BuildRequest, CoordinatorOptions};
 
 const MAX_AUTO_INDEX_FAILURE_DELAY: Duration = Duration::from_mins(10);
+const KEY_LOOKUP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A table whose takeover or cleanup takes longer no longer counts against the limit of tables.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(5);
 const MAX_FIRST_CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
@@ -192,6 +193,25 @@ fn has_expiry_timer(term: &Term, table: &str) -> bool {
         .is_some_and(|state| state.head.expiry_timer.is_some())
 }
 
+/// Waits for a version of which `is_due` is true. That takes time for each fragment, so it is called at
+/// most once in [`KEY_LOOKUP_CHECK_INTERVAL`].
+async fn wait_for_version(term: &Term, table: &str, is_due: impl Fn(&TableState) -> bool) {
+    let mut checked = None;
+    loop {
+        let poll = |state: &TableState| {
+            let is_idle = !state.head.has_open_transaction(Operation::AutoIndex);
+            (is_idle && state.head.latest != checked).then(|| state.clone())
+        };
+        let state = term.wait_for_table(table, poll).await;
+        if is_due(&state) {
+            return;
+        }
+        checked = state.head.latest;
+        drop(state);
+        term.environment.sleep(KEY_LOOKUP_CHECK_INTERVAL).await;
+    }
+}
+
 /// Opens an `auto_index` transaction whenever one is due. Its driver does the rest.
 async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
     let mut delay = term.options.auto_index_delay;
@@ -199,11 +219,11 @@ async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
         let retry_delay = term.get_key_lookup_delay(table);
         let is_lookup_due =
             |state: &TableState| retry_delay.is_zero() && is_key_lookup_merge_due(term, state);
-        let poll =
-            |state: &TableState| (is_auto_index_due(state) || is_lookup_due(state)).then_some(());
+        let poll = |state: &TableState| is_auto_index_due(state).then_some(());
         tokio::select! {
             biased;
             () = term.wait_for_table(table, poll) => {}
+            () = wait_for_version(term, table, is_lookup_due) => {}
             () = term.environment.sleep(retry_delay), if !retry_delay.is_zero() => continue,
         }
         // The delay lets a burst of appends share one segment.

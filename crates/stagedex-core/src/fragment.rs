@@ -94,7 +94,7 @@ pub struct Fragment {
     pub deletions: Option<DeletionFile>,
     /// Inclusive bounds on [`Fragment::truncate_key`] of every key, if they are known.
     pub key_range: Option<(Key, Key)>,
-    /// Whether the keys are known to be in ascending order. Only estimates may rely on it.
+    /// Whether the keys are known to be in ascending order. They may repeat.
     #[serde(default)]
     pub has_sorted_keys: bool,
     /// Those of one column and encoding are in ascending order of `offsets`.

@@ -170,12 +170,18 @@ impl LookupSearch<'_> {
 }
 
 /// Returns the indexes of those `keys` that the key range of `fragment` includes.
-fn find_key_indexes(keys: &[Key], fragment: &Fragment) -> Range<usize> {
+pub(crate) fn find_key_indexes(keys: &[Key], fragment: &Fragment) -> Range<usize> {
     let Some((min, max)) = &fragment.key_range else {
         return 0..keys.len();
     };
-    let start = keys.partition_point(|key| Fragment::truncate_key(key) < *min);
-    let is_included = |key: &Key| Fragment::truncate_key(key) <= *max;
+    // Truncation cannot take a key below `min`, which is truncated itself.
+    let start = keys.partition_point(|key| key < min);
+    let is_included = |key: &Key| match (key, max) {
+        (Key::Text(text), Key::Text(prefix)) if text.starts_with(&**prefix) => {
+            Fragment::truncate_key(key) <= *max
+        }
+        _ => key <= max,
+    };
     if !keys.get(start).is_some_and(is_included) {
         return start..start;
     }

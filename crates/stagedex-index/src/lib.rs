@@ -9,6 +9,7 @@ mod index_type;
 mod integer_packing;
 mod key_column;
 mod key_lookup;
+mod key_scan;
 mod local_build;
 mod memory_table;
 mod parallel_scan;
@@ -26,6 +27,7 @@ pub use key_lookup::{
     KEY_LOOKUP_ENCODING, MAX_KEY_LOOKUP_ROW_COUNT, describe_key_lookup, encode_key_lookup,
     find_key_lookup, narrow_key_search,
 };
+pub use key_scan::scan_key_rows;
 pub use local_build::{
     LayeredFiles, LocalBuild, build_segment_locally, build_segments_locally, run_graph_locally,
 };

@@ -233,7 +233,7 @@ impl<'a> MergeCandidates<'a> {
     }
 }
 
-/// Returns the limit on the merge of a write that adds `new_fragments`, if `auto_index` does larger ones.
+/// Returns the limit on the merge of a write that adds `new_fragments`. `auto_index` does larger ones.
 pub(crate) fn compute_write_merge_limit(new_fragments: &[Arc<Fragment>]) -> u64 {
     MAX_WRITE_MERGE_COST + 2 * MergeSize::from_fragments(new_fragments).get_cost()
 }

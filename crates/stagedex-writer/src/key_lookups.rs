@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{DerivedFile, FileRef, Fragment, FragmentId, Result, Schema};
+use bytes::Bytes;
+use stagedex_core::{DerivedFile, Fragment, FragmentId, Result, Schema};
 use stagedex_index::{KEY_LOOKUP_ENCODING, describe_key_lookup, encode_key_lookup};
 use stagedex_rows::RowReader;
 use stagedex_storage::EncodedFile;
 use stagedex_table::{Manifest, NewRows};
 
+use crate::Writer;
 use crate::key_lookup_plan::{
     MIN_FRAGMENT_ROW_COUNT, compute_write_merge_limit, plan_write_lookup,
 };
@@ -16,13 +18,12 @@ use crate::transaction::WriteTransaction;
 
 const THREAD_ROW_COUNT: u64 = 250_000;
 
-/// Returns the limit on the merge of a write that adds `new_fragments` to `manifest`.
-fn get_merge_limit(manifest: &Manifest, new_fragments: &[Arc<Fragment>]) -> u64 {
-    // The commit of `auto_index` attaches lookups through an index.
-    match manifest.auto_index && !manifest.indexes.is_empty() {
-        true => compute_write_merge_limit(new_fragments),
-        false => u64::MAX,
-    }
+/// A lookup that is not stored yet.
+#[derive(Clone)]
+pub(crate) struct KeyLookup {
+    /// Those that get it. It may also cover others.
+    pub fragments: Vec<Arc<Fragment>>,
+    pub content: Bytes,
 }
 
 fn attach_lookups(rows: &mut NewRows, first_id: FragmentId, files: Vec<(FragmentId, DerivedFile)>) {
@@ -57,19 +58,15 @@ impl WriteTransaction<'_> {
     ) -> Result<Vec<(FragmentId, DerivedFile)>> {
         let (schema, first_id) = (&manifest.schema, manifest.next_fragment_id);
         let Some(rows) = rows else {
-            return self
-                .write_key_lookup(
-                    schema,
-                    &manifest.fragments.to_vec(),
-                    get_merge_limit(manifest, &[]),
-                )
-                .await;
+            let (fragments, max_cost) =
+                (manifest.fragments.to_vec(), compute_write_merge_limit(&[]));
+            return self.write_key_lookup(schema, &fragments, max_cost).await;
         };
         let Ok(new_fragments) = rows.create_fragments(schema, first_id) else {
             // The table has no schema yet, or the commit will refuse the rows.
             return self.add_key_lookups(rows).await.map(|()| Vec::new());
         };
-        let max_cost = get_merge_limit(manifest, &new_fragments);
+        let max_cost = compute_write_merge_limit(&new_fragments);
         let fragments = Vec::from_iter(manifest.fragments.iter().cloned().chain(new_fragments));
         let mut files = self.write_key_lookup(schema, &fragments, max_cost).await?;
         attach_lookups(
@@ -87,18 +84,13 @@ impl WriteTransaction<'_> {
         fragments: &[Arc<Fragment>],
         max_cost: u64,
     ) -> Result<Vec<(FragmentId, DerivedFile)>> {
-        let Ok((key_position, key_column)) = schema.find_column(&schema.key) else {
-            return Ok(Vec::new());
-        };
-        let fragments = plan_write_lookup(fragments, key_position, max_cost);
-        if fragments.is_empty() {
-            return Ok(Vec::new());
-        }
-        let file = match self
-            .upload_key_lookup(schema.clone(), fragments.clone())
+        let lookup = match self
+            .writer
+            .encode_key_lookup(schema, fragments, max_cost)
             .await
         {
-            Ok(file) => file,
+            Ok(Some(lookup)) => lookup,
+            Ok(None) => return Ok(Vec::new()),
             Err(error) if error.is_retryable() => return Err(error),
             // A damaged fragment must not fail the writes that do not need it.
             Err(error) => {
@@ -106,37 +98,62 @@ impl WriteTransaction<'_> {
                 return Ok(Vec::new());
             }
         };
-        Ok(describe_key_lookup(&file, key_column.id, &fragments))
+        self.upload_key_lookup(schema, lookup).await
     }
 
-    async fn upload_key_lookup(
+    /// Returns `lookup` for each of its fragments.
+    pub async fn upload_key_lookup(
         &self,
-        schema: Arc<Schema>,
-        fragments: Vec<Arc<Fragment>>,
-    ) -> Result<FileRef> {
+        schema: &Schema,
+        lookup: KeyLookup,
+    ) -> Result<Vec<(FragmentId, DerivedFile)>> {
+        let (_, key_column) = schema.find_column(&schema.key)?;
+        let encoded =
+            EncodedFile::encode(&self.create_unique_path("keys"), vec![lookup.content], 0);
+        self.writer.cache_file(&encoded);
+        let file = self.writer.store.upload_verified_file(encoded).await?;
+        Ok(describe_key_lookup(&file, key_column.id, &lookup.fragments))
+    }
+}
+
+impl Writer {
+    /// Returns a lookup of at most `max_cost`, if `fragments` need one.
+    pub(crate) async fn encode_key_lookup(
+        &self,
+        schema: &Arc<Schema>,
+        fragments: &[Arc<Fragment>],
+        max_cost: u64,
+    ) -> Result<Option<KeyLookup>> {
+        let Ok((key_position, _)) = schema.find_column(&schema.key) else {
+            return Ok(None);
+        };
+        let fragments = plan_write_lookup(fragments, key_position, max_cost);
+        if fragments.is_empty() {
+            return Ok(None);
+        }
         let row_count: u64 = fragments
             .iter()
             .map(|f| u64::from(f.row_count).max(MIN_FRAGMENT_ROW_COUNT))
             .sum();
+        let limits = self.choose_limits();
         let thread_count = row_count
             .div_ceil(THREAD_ROW_COUNT)
-            .min(self.limits.options.parallelism as u64) as u32;
-        let slot = self
-            .limits
-            .segment_slots
+            .min(limits.options.parallelism as u64) as u32;
+        let slot = (limits.segment_slots)
             .acquire_slot(row_count * size_of::<u64>() as u64, thread_count)
             .await;
-        let files = self.writer.create_file_source();
-        let (cache, path) = (self.writer.cache.clone(), self.create_unique_path("keys"));
-        let encoded = slot.run_work(move || {
+        let (files, cache, schema) = (
+            self.create_file_source(),
+            self.cache.clone(),
+            schema.clone(),
+        );
+        let lookup = slot.run_work(move || {
             let rows = RowReader::new(schema.clone(), &*files, cache).with_deleted_rows();
             let content = run_in_pool(thread_count, || {
                 encode_key_lookup(&fragments, &schema.key, &rows, true)
             })?;
-            Ok(EncodedFile::encode(&path, vec![content], 0))
+            Ok(Some(KeyLookup { fragments, content }))
         });
-        let encoded = encoded.await?;
-        self.writer.cache_file(&encoded);
-        self.writer.store.upload_verified_file(encoded).await
+        lookup.await
     }
 }

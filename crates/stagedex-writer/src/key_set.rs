@@ -1,7 +1,7 @@
 //! The keys of an upsert or an update, and the search for the rows that they replace.
 
 use stagedex_core::{FragmentSlice, Key, Result, RowAddress};
-use stagedex_index::{KeyColumn, KeyColumnBuilder, RowSource};
+use stagedex_index::{KeyColumn, KeyColumnBuilder, RowSource, scan_key_rows};
 
 use crate::order_column::OrderColumn;
 
@@ -69,7 +69,7 @@ impl KeySet {
         rows: &dyn RowSource,
     ) -> Result<Vec<KeyMatch>> {
         let (mut matches, mut index) = (Vec::new(), 0);
-        rows.scan_rows(slices, &[key_column], &mut |batch| {
+        scan_key_rows(&self.keys, slices, &[key_column], rows, &mut |batch| {
             let mut keys = KeyColumnBuilder::default();
             keys.extend_from_array(&batch.columns[0])?;
             let keys = keys.build();

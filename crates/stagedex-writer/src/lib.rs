@@ -45,7 +45,7 @@ pub use key_lookup_plan::{plan_build_lookups, plan_lookup_merges};
 pub use limits::{FRAGMENT_BYTES, WriterOptions};
 pub use multipart::PartResult;
 pub use order_column::{compare_order_values, find_invalid_order_value, find_order_column};
-pub use row_search::parse_filter;
+pub use row_search::{list_possible_keys, parse_filter};
 pub use small_write::{GroupClient, GroupOutcome, GroupReply, MAX_GROUPED_BODY_BYTES, SmallWrite};
 pub use stored_columns::StoredColumns;
 pub use writer::{WriteResult, Writer};

@@ -11,7 +11,7 @@ use stagedex_rows::{FragmentCache, FragmentMetadata, RowReader};
 use stagedex_scalar::{ColumnIndex, Filter, select_rows};
 use stagedex_table::Manifest;
 
-use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row};
+use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row, insert_row};
 use crate::key_cache::{KeyCache, hash_key};
 use crate::key_lookup_plan::MIN_FRAGMENT_ROW_COUNT;
 use crate::key_set::{KeyMatch, KeySet};
@@ -20,6 +20,9 @@ use crate::run_blocking;
 use crate::transaction::WriteTransaction;
 
 const ROW_NANOSECONDS: f64 = 10.0;
+/// A filter with other tests may list this many keys whose rows are read one by one.
+const MAX_FILTER_KEY_COUNT: usize = 64;
+const TESTED_ROW_COUNT: usize = 4096;
 /// An estimate of the peak memory of parsing, for each byte of a filter.
 const FILTER_BYTES_FACTOR: u64 = 128;
 
@@ -86,6 +89,7 @@ impl WriteTransaction<'_> {
         .await?;
         let scan_bytes = match keys {
             Some(_) => 0,
+            None if list_searched_keys(&filter, manifest).is_some() => 0,
             None => count_column_bytes(manifest, first_id, &filter),
         };
         let permits = (
@@ -99,7 +103,10 @@ impl WriteTransaction<'_> {
                     let matches = search.match_keys(&KeySet::from_keys(keys))?;
                     Ok((collect_stored_rows(&matches), true))
                 }
-                None => Ok((search.match_filter(&filter)?, false)),
+                None => {
+                    let has_keys = list_searched_keys(&filter, search.manifest).is_some();
+                    Ok((search.match_filters(&[&filter])?.swap_remove(0), has_keys))
+                }
             }
         })
         .await
@@ -109,12 +116,25 @@ impl WriteTransaction<'_> {
 /// Also returns the keys in ascending order, if the filter `text` only lists keys.
 pub fn parse_filter(text: &str, manifest: &Manifest) -> Result<(Filter, Option<Vec<Key>>)> {
     let filter = Filter::parse(text, &manifest.schema)?;
-    let range = manifest
-        .fragments
-        .iter()
-        .find_map(|it| it.key_range.as_ref());
-    let keys = range.and_then(|(example, _)| filter.convert_to_keys(&manifest.schema.key, example));
+    let keys =
+        find_any_key(manifest).and_then(|it| filter.convert_to_keys(&manifest.schema.key, it));
     Ok((filter, keys))
+}
+
+fn find_any_key(manifest: &Manifest) -> Option<&Key> {
+    let mut ranges = manifest.fragments.iter().flat_map(|it| &it.key_range);
+    ranges.next().map(|(min, _)| min)
+}
+
+/// Returns the ascending keys outside which `filter` is false, if it lists them beside other tests.
+pub fn list_possible_keys(filter: &Filter, manifest: &Manifest) -> Option<Vec<Key>> {
+    let example = find_any_key(manifest).filter(|_| filter.text_matches().is_empty())?;
+    filter.list_possible_keys(&manifest.schema.key, example)
+}
+
+/// Returns the keys that a search finds instead of scanning for `filter`.
+pub(crate) fn list_searched_keys(filter: &Filter, manifest: &Manifest) -> Option<Vec<Key>> {
+    list_possible_keys(filter, manifest).filter(|keys| keys.len() <= MAX_FILTER_KEY_COUNT)
 }
 
 /// Returns the fragments of `addresses`, in ascending order.
@@ -154,6 +174,7 @@ fn estimate_scan_nanoseconds(row_count: u64) -> f64 {
 }
 
 impl RowSearch<'_> {
+    /// Returns the live rows of `keys`, in ascending order of address.
     pub fn match_keys(&self, keys: &KeySet) -> Result<Vec<KeyMatch>> {
         let mut slices = narrow_key_search(&keys.keys, self.fragments, self.files)?;
         let cached_matches = self.match_cached_keys(keys, &mut slices)?;
@@ -164,7 +185,9 @@ impl RowSearch<'_> {
         };
         let mut matches = scan_in_parallel(&slices, self.thread_count, estimate, scan)?;
         matches.push(cached_matches);
-        Ok(matches.concat())
+        let mut matches = matches.concat();
+        matches.sort_by_key(|found| found.stored);
+        Ok(matches)
     }
 
     /// Searches those of `slices` that the key cache can hold, and removes them.
@@ -259,7 +282,47 @@ impl RowSearch<'_> {
         Ok(matches.extract_if(.., is_skipped).collect())
     }
 
-    pub fn match_filter(&self, filter: &Filter) -> Result<RowOffsets> {
+    /// Returns the live rows of each of `filters`. Those that list keys share their reads.
+    pub fn match_filters(&self, filters: &[&Filter]) -> Result<Vec<RowOffsets>> {
+        let key_lists = Vec::from_iter(
+            filters
+                .iter()
+                .map(|it| list_searched_keys(it, self.manifest)),
+        );
+        let keys = BTreeSet::from_iter(key_lists.iter().flatten().flatten().cloned());
+        let mut addresses = Vec::new();
+        if !keys.is_empty() {
+            let matches = self.match_keys(&KeySet::from_keys(keys.into_iter().collect()))?;
+            addresses.extend(matches.iter().map(|found| found.stored));
+        }
+        let keyed = filters.iter().zip(&key_lists).filter(|it| it.1.is_some());
+        let names = Vec::from_iter(BTreeSet::from_iter(keyed.flat_map(|it| it.0.columns())));
+        let mut results = vec![RowOffsets::new(); filters.len()];
+        // A key may have any number of rows.
+        for addresses in addresses.chunks(TESTED_ROW_COUNT) {
+            let arrays = (self.rows).take_rows(
+                &find_fragments(self.manifest, addresses),
+                addresses,
+                &names,
+            )?;
+            let get_array = |name| arrays[names.partition_point(|it| *it < name)].clone();
+            for index in (0..filters.len()).filter(|&it| key_lists[it].is_some()) {
+                let arrays = Vec::from_iter(filters[index].columns().into_iter().map(get_array));
+                for row in filters[index]
+                    .test_rows(&arrays, addresses.len())?
+                    .set_indices()
+                {
+                    insert_row(&mut results[index], addresses[row]);
+                }
+            }
+        }
+        for index in (0..filters.len()).filter(|&it| key_lists[it].is_none()) {
+            results[index] = self.scan_filter(filters[index])?;
+        }
+        Ok(results)
+    }
+
+    fn scan_filter(&self, filter: &Filter) -> Result<RowOffsets> {
         let indexes = self
             .manifest
             .indexes

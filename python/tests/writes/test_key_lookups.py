@@ -61,6 +61,25 @@ def test_write_leaves_a_large_merge_of_key_lookups_to_the_workers(testbed):
     assert table.describe()["row_count"] == 1_200_001
 
 
+@pytest.mark.parametrize("auto_index", [False, True])
+def test_write_does_no_large_merge_without_auto_index_or_an_index(testbed, auto_index):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    indexes = [] if auto_index else [ScalarIndex("is_listed")]
+    table = coordinator.create_table(create_rows([-1]), *indexes, auto_index=auto_index)
+    append_interleaved_keys(table, 12, 100_000)
+    start_bytes = coordinator.sum_metric("store_written_bytes_total")
+    table.upsert(create_rows([5]))
+    written_bytes = coordinator.sum_metric("store_written_bytes_total") - start_bytes
+    assert written_bytes < 3_000_000, count_lookup_bytes(table)
+    wait_for("the key lookups", lambda: count_lookup_bytes(table) >= 5_600_000)
+    table.upsert(create_rows(np.arange(0, 1_200_000, 997)))
+    description = table.describe()
+    assert description["row_count"] == 1_200_001
+    assert all(it["indexed_row_count"] == 1 for it in description["indexes"])
+    assert testbed.start_query_node().send_post("verify", {}).require_success()["ok"]
+
+
 def test_build_writes_key_lookups_that_exceed_the_memory_of_one_thread(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker(thread_count=4, memory_limit_mib=1024)

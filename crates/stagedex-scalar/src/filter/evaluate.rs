@@ -13,6 +13,31 @@ use crate::value::{Value, ValueSet, cast_lists, convert_to_numbers, fits_64_bits
 pub(crate) const MAX_COMPARED_RANGE_COUNT: usize = 8;
 
 impl Predicate {
+    /// Returns those of `rows` for which it is true. `arrays` has all columns of its filter.
+    pub(super) fn select_rows(
+        &self,
+        arrays: &[ArrayRef],
+        rows: BooleanBuffer,
+    ) -> Result<BooleanBuffer> {
+        match self {
+            _ if rows.count_set_bits() == 0 => Ok(rows),
+            Self::All(operands) => {
+                (operands.iter()).try_fold(rows, |rows, it| it.select_rows(arrays, rows))
+            }
+            Self::Any(operands) => {
+                let mut rejected = rows.clone();
+                for operand in operands {
+                    rejected = &rejected ^ &operand.select_rows(arrays, rejected.clone())?;
+                }
+                Ok(&rows ^ &rejected)
+            }
+            _ => {
+                let arrays = Vec::from_iter(self.get_own_columns().iter().map(|&it| &arrays[it]));
+                Ok(&rows & &self.test_arrays(&arrays, &rows, &|| Ok(()))?)
+            }
+        }
+    }
+
     /// Evaluates a predicate without operands. `arrays` has [`Self::get_own_columns`], and the result is
     /// arbitrary outside `rows`.
     pub fn test_arrays(

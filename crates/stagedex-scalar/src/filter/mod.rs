@@ -11,6 +11,8 @@ mod text_match;
 mod time_text;
 mod tokens;
 
+use arrow_array::ArrayRef;
+use arrow_buffer::BooleanBuffer;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Result, Schema};
 
@@ -105,11 +107,47 @@ impl Filter {
     /// Returns the keys in ascending order, if the filter equals `key_column IN (keys)`. `example` is any
     /// key of the table.
     pub fn convert_to_keys(&self, key_column: &str, example: &Key) -> Option<Vec<Key>> {
-        let Predicate::Column(column, Test::In(values)) = &self.root else {
+        self.list_tested_keys(&self.root, key_column, example)
+    }
+
+    /// Like [`Self::convert_to_keys`], if the filter equals `key_column IN (keys) AND` any other test.
+    pub fn list_possible_keys(&self, key_column: &str, example: &Key) -> Option<Vec<Key>> {
+        let Predicate::All(operands) = &self.root else {
+            return None;
+        };
+        (operands.iter()).find_map(|it| self.list_tested_keys(it, key_column, example))
+    }
+
+    fn list_tested_keys(
+        &self,
+        test: &Predicate,
+        key_column: &str,
+        example: &Key,
+    ) -> Option<Vec<Key>> {
+        let Predicate::Column(column, Test::In(values)) = test else {
             return None;
         };
         let values = (self.columns[*column] == key_column).then_some(values)?;
         values.list_keys(matches!(example, Key::Unsigned(_)))
+    }
+
+    /// Returns the filter that is true for the rows of any of `filters`.
+    pub fn from_union(filters: impl IntoIterator<Item = Self>) -> Self {
+        let (mut union, mut operands) = (Self::default(), Vec::new());
+        for mut filter in filters {
+            let indexes = Vec::from_iter(filter.columns.iter().map(|it| union.add_column(it)));
+            (filter.root).translate_indexes(&indexes, union.text_matches.len());
+            union.text_matches.append(&mut filter.text_matches);
+            operands.push(filter.root);
+        }
+        union.root = simplify::combine(false, operands);
+        union
+    }
+
+    /// Returns which of `row_count` rows match. `arrays` has their values of [`Self::columns`]. Fails if
+    /// the filter has [`Self::text_matches`].
+    pub fn test_rows(&self, arrays: &[ArrayRef], row_count: usize) -> Result<BooleanBuffer> {
+        (self.root).select_rows(arrays, BooleanBuffer::new_set(row_count))
     }
 
     /// Makes the filter false for the rows whose `column` has one of `values`.
@@ -181,6 +219,20 @@ impl Predicate {
             Self::Column(column, _) => std::slice::from_ref(column),
             Self::Compare { columns, .. } => columns,
             Self::All(_) | Self::Any(_) | Self::TextMatch(_) => &[],
+        }
+    }
+
+    /// Replaces the index of each column by its entry in `column_indexes`, and shifts those of calls.
+    fn translate_indexes(&mut self, column_indexes: &[usize], first_text_match_index: usize) {
+        match self {
+            Self::All(operands) | Self::Any(operands) => {
+                for operand in operands {
+                    operand.translate_indexes(column_indexes, first_text_match_index);
+                }
+            }
+            Self::Column(column, _) => *column = column_indexes[*column],
+            Self::Compare { columns, .. } => *columns = columns.map(|it| column_indexes[it]),
+            Self::TextMatch(index) => *index += first_text_match_index,
         }
     }
 

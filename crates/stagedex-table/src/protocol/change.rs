@@ -106,12 +106,29 @@ pub struct NewIndex {
 /// The segments that `auto_index` adds to one index, and those that they replace.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IndexUpdate {
+    /// Empty if the update only attaches `derived_files`.
     pub name: String,
     pub build_id: TransactionId,
     pub replaced_segments: Vec<SegmentId>,
     pub new_segments: Vec<Segment>,
     /// See [`NewIndex::derived_files`].
     pub derived_files: Vec<(FragmentId, DerivedFile)>,
+}
+
+impl IndexUpdate {
+    /// Returns an update of no index.
+    pub fn from_derived_files(derived_files: Vec<(FragmentId, DerivedFile)>) -> Self {
+        Self {
+            name: String::new(),
+            build_id: TransactionId {
+                number: 0,
+                request_id: 0,
+            },
+            replaced_segments: Vec::new(),
+            new_segments: Vec::new(),
+            derived_files,
+        }
+    }
 }
 
 /// Replaces all indexes by those of an earlier version, and keeps the rows.

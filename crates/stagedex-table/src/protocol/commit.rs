@@ -334,7 +334,8 @@ impl Head {
                 manifest
             }
             (Operation::AutoIndex, Change::AutoIndex(updates)) => {
-                build_id = updates.first().map(|update| update.build_id);
+                let update = updates.iter().find(|update| !update.name.is_empty());
+                build_id = update.map(|update| update.build_id);
                 self.check_compaction_conflict(transaction, whole_change)?;
                 match compaction {
                     Some(compaction) => {

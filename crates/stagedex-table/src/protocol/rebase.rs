@@ -346,6 +346,10 @@ impl<'a> Rebase<'a> {
     fn apply_index_updates(mut self, updates: &[IndexUpdate]) -> Result<Manifest> {
         for update in updates {
             let IndexUpdate { name, build_id, .. } = update;
+            if name.is_empty() {
+                self.attach_derived_files(&update.derived_files)?;
+                continue;
+            }
             let index = self.next.find_index(name);
             let Some(mut index) = index.filter(|index| index.build_id == *build_id).cloned() else {
                 return Err(Error::conflict(format!(

@@ -12,6 +12,7 @@ use stagedex_table::{
 
 use super::decoding::{Action, measure_batch};
 use super::evaluation::{GroupEffect, evaluate_writes};
+use super::lookup_merges::LookupMerges;
 use super::member::Group;
 use super::stored_rows::StoredRows;
 use crate::deletion_files::MatchedRows;
@@ -46,6 +47,7 @@ pub(super) enum GroupEnd {
 
 pub(super) struct GroupCommit<'a> {
     transaction: &'a WriteTransaction<'a>,
+    lookup_merges: &'a LookupMerges,
     /// The rows of the last attempt. A compaction or a rebuild leaves them unchanged.
     uploaded: Option<(Vec<RecordBatch>, NewRows)>,
     /// The change of the last attempt, unless that only appended.
@@ -53,9 +55,10 @@ pub(super) struct GroupCommit<'a> {
 }
 
 impl<'a> GroupCommit<'a> {
-    pub fn new(transaction: &'a WriteTransaction<'a>) -> Self {
+    pub fn new(transaction: &'a WriteTransaction<'a>, lookup_merges: &'a LookupMerges) -> Self {
         Self {
             transaction,
+            lookup_merges,
             uploaded: None,
             update: None,
         }
@@ -170,6 +173,7 @@ impl<'a> GroupCommit<'a> {
         let mut actions = group.members.iter().map(|member| &member.write.action);
         let only_appends = actions.clone().all(|it| matches!(it, Action::Append(..)));
         let searches_keys = actions.any(|action| !action.list_keys().is_empty());
+        let lookup_merges = self.lookup_merges;
         let upload = self.upload_rows(effect.new_rows, manifest);
         if only_appends {
             return Ok(Change::Append(upload.await?));
@@ -177,9 +181,17 @@ impl<'a> GroupCommit<'a> {
         let mut matches = MatchedRows::default();
         matches.add_rows(effect.deleted_rows);
         let key_lookups = async {
-            match earlier_update {
-                Some(update) => Ok(update.derived_files),
-                None if searches_keys => transaction.merge_key_lookups(manifest, None).await,
+            if let Some(update) = earlier_update {
+                return Ok(update.derived_files);
+            }
+            let WriteTransaction { writer, table, .. } = transaction;
+            let take_lookup = || lookup_merges.take_or_start_merge(writer, table, manifest);
+            match searches_keys.then(take_lookup).flatten() {
+                Some(lookup) => {
+                    transaction
+                        .upload_key_lookup(&manifest.schema, lookup)
+                        .await
+                }
                 None => Ok(Vec::new()),
             }
         };

@@ -16,7 +16,7 @@ use crate::key_set::KeySet;
 use crate::omitted_values::OmittedValues;
 use crate::order_column::{OrderColumn, extract_order_values};
 use crate::row_merge::check_repeat;
-use crate::row_search::{count_column_bytes, parse_filter};
+use crate::row_search::{count_column_bytes, list_searched_keys, parse_filter};
 use crate::small_write::{SmallWrite, WriteContent};
 
 /// The limit on the decoded rows of one write, and on the stored values that it reads.
@@ -82,6 +82,9 @@ pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<De
             (_, Some(keys)) => {
                 let size_bytes = size_of_val(&*keys) as u64;
                 (Action::DeleteKeys(keys), size_bytes)
+            }
+            (filter, None) if list_searched_keys(&filter, manifest).is_some() => {
+                (Action::DeleteMatches(filter), text.len() as u64)
             }
             (filter, None) => {
                 // Each test is one pass over its column. A constant filter still visits every row.

@@ -7,6 +7,7 @@ mod commit;
 mod decoding;
 mod evaluation;
 mod linger;
+mod lookup_merges;
 mod member;
 mod owner;
 mod stored_rows;

@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use super::commit::{GroupCommit, GroupEnd, send_group_command};
 use super::decoding::{Action, decode_write};
 use super::linger::{is_burst, wait_for_burst, wait_for_clients};
+use super::lookup_merges::LookupMerges;
 use super::member::{Group, Member};
 use super::stored_rows::StoredRows;
 use crate::Writer;
@@ -41,6 +42,7 @@ struct OwnerState {
     queues: Mutex<BTreeMap<String, VecDeque<Member>>>,
     /// One permit for each byte.
     memory: Arc<Semaphore>,
+    lookup_merges: LookupMerges,
 }
 
 impl GroupOwner {
@@ -54,6 +56,7 @@ impl GroupOwner {
             leader,
             queues: Mutex::default(),
             memory: Semaphore::new(QUEUE_BYTES).into(),
+            lookup_merges: LookupMerges::new(),
         }))
     }
 
@@ -275,8 +278,11 @@ impl OwnerState {
         }
         let is_shared = group.members.len() > 1;
         let has_next_group = || is_shared || self.count_queued_writes(table) > 0;
-        let commit =
-            GroupCommit::new(&transaction).commit_group(group, &self.leader, has_next_group);
+        let commit = GroupCommit::new(&transaction, &self.lookup_merges).commit_group(
+            group,
+            &self.leader,
+            has_next_group,
+        );
         let result = match transaction.keep_alive_during(commit).await {
             Ok(GroupEnd::Closed(next)) => Ok(next),
             Err(error) if error.is_retryable() => return Err(error),

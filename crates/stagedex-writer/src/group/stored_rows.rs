@@ -86,9 +86,7 @@ impl StoredRows {
         let keys = KeySet::from_keys(keys.into_iter().cloned().collect());
         let mut rows = vec![Vec::new(); keys.keys.len()];
         if !rows.is_empty() {
-            let mut matches = search.match_keys(&keys)?;
-            matches.sort_unstable_by_key(|found| found.stored);
-            for found in matches {
+            for found in search.match_keys(&keys)? {
                 rows[found.input.offset() as usize].push(found.stored);
             }
         }
@@ -96,13 +94,18 @@ impl StoredRows {
             rows_by_key: keys.keys.into_iter().zip(rows).collect(),
             ..Self::default()
         };
-        for (index, write) in writes.iter().enumerate() {
-            if let Action::DeleteMatches(filter) = &write.action {
-                stored
-                    .filter_matches
-                    .insert(index, search.match_filter(filter)?);
-            }
-        }
+        let filters = writes
+            .iter()
+            .enumerate()
+            .filter_map(|(index, write)| match &write.action {
+                Action::DeleteMatches(filter) => Some((index, filter)),
+                _ => None,
+            });
+        let (indexes, filters): (Vec<usize>, Vec<_>) = filters.unzip();
+        stored.filter_matches = indexes
+            .into_iter()
+            .zip(search.match_filters(&filters)?)
+            .collect();
         Ok(stored)
     }
 

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use rand::prelude::*;
 use serde_json::{Value, json};
 use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_index::find_key_lookup;
 use stagedex_table::ReadTarget::{Exact, Strong};
 use stagedex_table::*;
 use stagedex_writer::{
@@ -157,6 +158,49 @@ async fn create_cluster() -> Cluster {
         .await
         .unwrap();
     cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_filters_delete_only_the_matching_rows_of_their_own_keys() {
+    let cluster = create_cluster().await;
+    let rows = Vec::from_iter((10..70).flat_map(|id| [0, 1, 2].map(|value| [id, value])));
+    let append = cluster.create_writer();
+    append
+        .append(TABLE, create_body(json!(rows)), None)
+        .await
+        .unwrap();
+    let writer = &add_owner(&cluster, cluster.create_writer()).await;
+    let delete_rows = |id: u64| async move {
+        let filter = format!("id = {id} AND value < {}", id % 4);
+        let result = writer.delete(TABLE, &filter, None).await.unwrap();
+        assert_eq!(result.row_count, id % 4, "{filter}");
+    };
+    join_all((10..70).map(delete_rows)).await;
+    let remaining = rows.into_iter().filter(|[id, value]| *value >= id % 4);
+    let expected = Vec::from_iter([[1, 0], [2, 0], [3, 0]].into_iter().chain(remaining));
+    assert_eq!(cluster.read_rows(Strong).await, json!(expected));
+}
+
+/// A group that merged lookups itself would cover the fragment of the previous one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn group_commits_only_a_key_lookup_that_was_merged_before_it() {
+    let cluster = create_cluster().await;
+    let writer = add_owner(&cluster, cluster.create_writer()).await;
+    let mut lookup_paths = std::collections::BTreeSet::new();
+    for round in 0..1000 {
+        // Each group also replaces a row of the previous one.
+        let rows = json!([[-1 - round, round], [10 + round, round], [0, round]]);
+        writer.upsert(TABLE, create_body(rows), None).await.unwrap();
+        let manifest = cluster.read_manifest(Strong).await;
+        assert_eq!(manifest.count_live_rows(), 6 + 2 * round as u64);
+        let lookups = Vec::from_iter(manifest.fragments.iter().map(|it| find_key_lookup(it)));
+        assert_eq!(lookups[lookups.len() - 2..], [None, None], "round {round}");
+        lookup_paths.extend(lookups.into_iter().flatten().map(|it| it.path.clone()));
+        if lookup_paths.len() >= 5 {
+            return;
+        }
+    }
+    panic!("the groups committed only {lookup_paths:?}");
 }
 
 /// Every write is sent twice at once, through any of two owners and a writer that commits alone.

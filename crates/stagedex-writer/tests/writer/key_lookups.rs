@@ -14,7 +14,7 @@ use stagedex_index::find_key_lookup;
 use stagedex_rows::InputFormat;
 use stagedex_storage::READ_BACK_LABEL;
 use stagedex_table::ReadTarget::Strong;
-use stagedex_writer::{RowBody, WriteResult, Writer};
+use stagedex_writer::{RowBody, WriteResult, Writer, plan_build_lookups};
 
 use crate::cluster::{Cluster, TABLE, create_object_body};
 
@@ -223,6 +223,96 @@ async fn key_is_searched_only_in_the_lookups_whose_fragments_may_hold_it() {
         "{costs:?}"
     );
     assert!(large_bytes <= 2 * small_bytes, "{costs:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_of_a_sorted_fragment_costs_few_blocks_of_its_key_column() {
+    let cluster = Cluster::new().await;
+    let list_keys = |part: i64| (part * 400_000..(part + 1) * 400_000).filter(|it| it % 7 < 3);
+    append_parts(
+        &cluster,
+        (0..3).map(|it| create_integer_rows(list_keys(it), 0)),
+    )
+    .await;
+    let row_count = cluster.read_manifest(Strong).await.count_live_rows();
+    for key in [0, 700_001, 1_199_996] {
+        // Each key column has 1.37 MB.
+        let (_, size_bytes) = measure_upsert(&cluster, &[key]).await;
+        assert!(size_bytes <= 300_000, "{key}: {size_bytes}");
+    }
+    assert_eq!(
+        cluster.read_manifest(Strong).await.count_live_rows(),
+        row_count
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn filter_that_lists_keys_reads_only_their_rows() {
+    let cluster = create_cluster(20, 25_000).await;
+    for (index, condition) in ["value >= 0", "(value < 0 OR value IS NOT NULL)"]
+        .iter()
+        .enumerate()
+    {
+        let filter = format!("id = '{}' AND {condition}", create_key(index as u64));
+        check_cost(&cluster, async |w| w.delete(TABLE, &filter, None).await).await;
+    }
+    let filter = format!("id IN ('{}', 'absent') AND value > 0", create_key(5));
+    let result = cluster.create_writer().delete(TABLE, &filter, None).await;
+    assert_eq!(result.unwrap().row_count, 0);
+}
+
+/// Uneven gaps defeat the interpolation, and repeated keys and deleted rows cross its windows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deletes_find_exactly_the_rows_of_their_keys_in_sorted_fragments() {
+    for seed in 0..12 {
+        let (cluster, mut random) = (Cluster::new().await, StdRng::seed_from_u64(seed));
+        let (mut keys, mut key) = (Vec::new(), [-5000, i64::MIN][seed as usize % 2]);
+        while keys.len() < 20_000 {
+            let is_irregular = random.random_range(0..3000) < seed % 4;
+            let (repeat_count, gap) = match is_irregular {
+                true => (random.random_range(1..1500), random.random_range(1..1500)),
+                false => (1, 1),
+            };
+            // The encoder counts keys as unsorted if one repeats across its batches.
+            keys.extend(std::iter::repeat_n(
+                key,
+                repeat_count.min(1024 - keys.len() % 1024),
+            ));
+            key += gap;
+        }
+        keys.extend((seed == 11).then_some(i64::MAX));
+        append_parts(&cluster, [create_integer_rows(keys.clone(), 0)]).await;
+        assert!(cluster.read_manifest(Strong).await.fragments[0].has_sorted_keys);
+        let writer = cluster.create_writer();
+        for _ in 0..40 {
+            let choose_key = |_| {
+                keys.choose(&mut random)
+                    .unwrap()
+                    .saturating_add(seed as i64 / 8)
+            };
+            let chosen = Vec::from_iter((0..1 + seed % 3).map(choose_key));
+            let list = Vec::from_iter(chosen.iter().map(i64::to_string)).join(", ");
+            let result = writer.delete(TABLE, &format!("id IN ({list})"), None).await;
+            let expected = keys.extract_if(.., |it| chosen.contains(it)).count();
+            assert_eq!(result.unwrap().row_count, expected as u64, "seed {seed}");
+        }
+    }
+}
+
+/// An expected failure (H111): a key is searched in each lookup of 2 billion unordered rows.
+#[tokio::test]
+#[should_panic(expected = "lookups for each key")]
+async fn known_issue_unordered_key_has_few_lookups_at_any_size() {
+    let manifest = create_cluster(1, 100).await.read_manifest(Strong).await;
+    let create_fragment = |id| {
+        let mut fragment = manifest.fragments[0].clone();
+        let copy = Arc::make_mut(&mut fragment);
+        (copy.id, copy.row_count) = (id, 1_000_000);
+        fragment
+    };
+    let fragments = Vec::from_iter((0..2000).map(create_fragment));
+    let lookup_count = plan_build_lookups(&manifest.schema, &fragments).len();
+    assert!(lookup_count <= 5, "{lookup_count} lookups for each key");
 }
 
 /// The table gets ordered, overlapping and repeated keys, and loses lookups.
