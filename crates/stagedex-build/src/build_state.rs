@@ -9,6 +9,7 @@ use stagedex_table::{NewIndex, TransactionId};
 
 use crate::job::Job;
 use crate::protocol::COMPACTION_STAGE;
+use crate::resolved_rows::DecisionCache;
 use crate::{AcceptedAttempt, AttemptId, JobInput, JobPlan, StageStatus, TaskId};
 
 /// A decision about a build. An entry whose precondition does not hold has no effect.
@@ -39,6 +40,7 @@ pub(crate) enum RunnableChange {
 /// The plans, generations and accepted attempts of a build.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LoggedBuild {
+    pub(crate) decision_cache: DecisionCache,
     next_round: usize,
     jobs: Vec<Job>,
     sealed_job_count: u32,

@@ -27,7 +27,17 @@ pub(crate) fn plan_catch_up(
     task_row_count: Option<u64>,
     min_row_count: u64,
 ) -> Result<Vec<JobPlan>> {
-    let mut gaps = list_uncovered_fragments(view, &(0..0));
+    plan_current_jobs(view, task_row_count, min_row_count, &|_| true)
+}
+
+/// Like [`plan_catch_up`], for a build that commits only the segments of the jobs that are `is_current`.
+pub(crate) fn plan_current_jobs(
+    view: &BuildView<'_>,
+    task_row_count: Option<u64>,
+    min_row_count: u64,
+    is_current: &dyn Fn(&Job) -> bool,
+) -> Result<Vec<JobPlan>> {
+    let mut gaps = list_uncovered_fragments(view, &(0..0), is_current);
     let is_large = |fragments: &[Arc<Fragment>]| {
         fragments.iter().map(|f| f.count_live_rows()).sum::<u64>() >= min_row_count
     };
@@ -43,7 +53,7 @@ pub(crate) fn plan_catch_up(
         let sizes = gaps.iter().map(|(_, it)| measure_fragments(it.iter()));
         let size = sizes.max_by_key(|size| size.row_count);
         replaced_jobs = select_replaced_jobs(view, size.unwrap_or_default());
-        gaps = list_uncovered_fragments(view, &replaced_jobs);
+        gaps = list_uncovered_fragments(view, &replaced_jobs, is_current);
     }
     // Appends can bring any number of rows after the build's tasks were counted.
     let fragments = gaps.iter().flat_map(|(_, fragments)| fragments);
@@ -132,13 +142,16 @@ fn select_replaced_jobs(view: &BuildView<'_>, mut size: SegmentSize) -> Range<u3
 fn list_uncovered_fragments<'a>(
     view: &BuildView<'a>,
     replaced_jobs: &Range<u32>,
+    is_current: &dyn Fn(&Job) -> bool,
 ) -> Vec<(&'a Job, Vec<Arc<Fragment>>)> {
     let source_ids = view
         .logged
         .find_compaction_job()
         .map(|job| &job.fragment_ids);
     let mut indexes = Vec::<(&Job, RoaringBitmap)>::new();
-    let is_kept = |job: &&Job| !(job.plan.is_catch_up && replaced_jobs.contains(&job.number));
+    let is_kept = |job: &&Job| {
+        is_current(job) && !(job.plan.is_catch_up && replaced_jobs.contains(&job.number))
+    };
     for job in view.logged.list_unreplaced_jobs().filter(is_kept) {
         // A replacement has the jobs of each definition that an index has had since its submission.
         match indexes

@@ -7,6 +7,8 @@
 //! | The build's tasks run | At once, and then each time that the remaining tasks have halved |
 //! | The query tier loads | At intervals that grow fourfold |
 //! | Nothing else is left | For many rows; for few, while the leader delays all writers |
+//!
+//! An import that must compare every row first repeats its round for as long as that gets shorter.
 
 use std::time::Duration;
 
@@ -48,9 +50,30 @@ pub(crate) struct FinalRounds {
     reservation_count: usize,
     /// The deadline and the duration of the latest reservation, unless it was released.
     reservation: Option<(Duration, Duration)>,
+    /// The time of the last call of [`Self::is_converging`], or else of the creation.
+    check_time: Duration,
+    /// From the call before that.
+    check_interval: Option<Duration>,
 }
 
 impl FinalRounds {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            check_time: now,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the writes since the previous call should be compared before writers wait. A round takes
+    /// time for each write, so it is shorter than the previous one until only its fixed costs remain.
+    pub fn is_converging(&mut self, now: Duration) -> bool {
+        let interval = now - std::mem::replace(&mut self.check_time, now);
+        let previous = self.check_interval.replace(interval);
+        self.reservation_count == 0
+            && interval > RESERVATION_DURATIONS[0] / 2
+            && previous.is_none_or(|it| interval < it * 3 / 4)
+    }
+
     /// Returns how long the query tier loads before a round starts beside it.
     pub fn get_loading_interval(&self) -> Option<Duration> {
         let count = self.loading_round_count;

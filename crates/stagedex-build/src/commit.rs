@@ -30,7 +30,7 @@ const COMMIT_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long writers wait while the query tier loads the last deletion files of a compaction.
 const DELETION_LOADING_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Each stale commit of an import that compares stored rows delays the other writers, for up to 8 s.
+/// An import that compares stored rows gives up after this many. They delay no writer.
 const MAX_STALE_COMPARISON_COUNT: u32 = 8;
 
 /// Runs the build until its transaction is closed.
@@ -44,10 +44,11 @@ pub(crate) async fn run_to_commit(driver: Driver<'_>, announcer: &mut Announcer<
 }
 
 async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result<()> {
+    let now = driver.term.environment.now();
     let mut commit = PendingCommit {
         deletions: DeletionTranslator::new(&driver.term.store, &driver.build.scope),
         driver,
-        rounds: FinalRounds::default(),
+        rounds: FinalRounds::new(now),
         stale_segments_count: 0,
         stale_comparison_count: 0,
         upsert_deletions: UpsertDeletions::default(),
@@ -125,7 +126,7 @@ impl PendingCommit<'_> {
         if self.rounds.is_reserved(self.driver.term.environment.now()) {
             return Ok(Some(change));
         }
-        if self.start_serial_round().await? {
+        if self.start_serial_round().await? || self.start_converging_round().await? {
             return Ok(None);
         }
         let plans = match self.rounds.get_next_reservation_duration() {
@@ -203,6 +204,15 @@ impl PendingCommit<'_> {
         self.driver.start_round(plans).await
     }
 
+    /// Shortens the round for which writers will wait, if the commit is stale without that round.
+    async fn start_converging_round(&mut self) -> Result<bool> {
+        let now = self.driver.term.environment.now();
+        if !self.driver.kind.compares_stored_rows() || !self.rounds.is_converging(now) {
+            return Ok(false);
+        }
+        self.driver.start_round(self.plan_catch_up(1)?).await
+    }
+
     /// Checks the final files while the query tier loads them. Returns whether both succeeded.
     pub async fn prepare_files(
         &mut self,
@@ -233,6 +243,14 @@ impl PendingCommit<'_> {
         }
         match loading {
             Loading::Ready if damage.is_empty() => return Ok(true),
+            // After a release, no writer would wait again, and any write would make the commit stale.
+            Loading::TimedOut
+                if damage.is_empty()
+                    && self.driver.kind.compares_stored_rows()
+                    && self.rounds.get_next_reservation_duration().is_none() =>
+            {
+                return Ok(true);
+            }
             Loading::CatchUp(plans) if damage.is_empty() => {
                 self.rounds.loading_round_count += 1;
                 self.driver.start_round(plans).await?;
@@ -325,6 +343,9 @@ impl PendingCommit<'_> {
                 return Ok(false);
             }
             if self.driver.kind.compares_stored_rows() {
+                // The response has granted a further reservation, beyond those of `rounds`.
+                self.rounds.record_release();
+                self.reserve_rows(Duration::ZERO).await?;
                 self.stale_comparison_count += 1;
                 if self.stale_comparison_count > MAX_STALE_COMPARISON_COUNT {
                     return Err(Error::conflict(format!(

@@ -1,6 +1,7 @@
 //! The handle of a coordinator process, which serves requests while it leads.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -201,6 +202,14 @@ impl Coordinator {
             submission::publish_build(&term, table, build_id.parse()?),
         )
         .await
+    }
+
+    /// Makes a staged replacement resolve the latest writes without its usual delay.
+    pub fn request_refresh(&self, table: &str, build_id: &str) -> Result<()> {
+        if let Some(handle) = self.get_term()?.get_build_handle(table, build_id.parse()?) {
+            handle.is_refresh_requested.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Submits the request of a `conflict`, `aborted` or `failed` build again.

@@ -7,9 +7,9 @@ use stagedex_core::{Error, Fragment, Key, Result, Schema, split_by_bytes};
 use crate::JobPlan;
 
 /// The memory of one group, which takes this much for each row besides its values.
-const GROUP_BYTES: u64 = 256 << 20;
+pub(crate) const GROUP_BYTES: u64 = 256 << 20;
 pub const MATCHED_ROW_BYTES: u64 = 128;
-const SCAN_MEMORY_BYTES: u64 = 80 << 20;
+pub(crate) const SCAN_MEMORY_BYTES: u64 = 80 << 20;
 /// The rows that one task scans, and the least that a fragment counts as.
 const SCANNED_ROWS_PER_TASK: u64 = 16 << 20;
 const MIN_FRAGMENT_ROW_COUNT: u64 = 64 << 10;

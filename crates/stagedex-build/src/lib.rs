@@ -34,6 +34,7 @@ mod job;
 mod job_plan;
 mod join_plan;
 mod key_lookups;
+mod key_shuffle;
 mod leader_lease;
 mod lifecycle;
 mod log;
@@ -91,9 +92,9 @@ pub use protocol::{
 pub use reachability::ReachabilityReporter;
 pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFormat};
 pub use resolution_tasks::{
-    COMPARISON_STAGE, ComparedRows, ComparisonParameters, Deletes, FILTER_STAGE, FilterParameters,
-    HISTORY_STAGE, HistoryOutput, HistoryParameters, KeySelection, RESOLUTION_STAGE,
-    ResolutionParameters, ResolvedRows, extend_columns,
+    Deletes, FILTER_STAGE, FilterParameters, HISTORY_STAGE, HistoryOutput, HistoryParameters,
+    KeyPartition, KeySelection, PARTITION_STAGE, PartitionLengths, PartitionParameters,
+    RESOLUTION_STAGE, ResolutionParameters, ResolvedKeys, ResolvedRows, extend_columns,
 };
 pub use resolved_rows::decode_comparison_message;
 pub use row_match::{MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck, RowSet};

@@ -148,7 +148,7 @@ impl Lease {
                 COLUMN_CHECK_STAGE,
                 crate::ROW_MATCH_STAGE,
                 crate::HISTORY_STAGE,
-                crate::COMPARISON_STAGE,
+                crate::PARTITION_STAGE,
                 crate::FILTER_STAGE,
                 crate::RESOLUTION_STAGE,
             ]

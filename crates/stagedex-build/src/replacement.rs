@@ -13,9 +13,9 @@ use crate::index_build::estimate_demand;
 use crate::planning::{ModelInputs, RoundPlanner};
 use crate::query_sample::list_unplanned_columns;
 use crate::resolution::ResolutionPlanner;
-use crate::resolved_rows::Decisions;
+use crate::resolved_rows::{Decisions, collect_compacted_ids, covers_compacted_fragment};
 use crate::sharding::ShardMap;
-use crate::{COLUMN_CHECK_STAGE, FieldPath, JobPlan, LoggedBuild};
+use crate::{COLUMN_CHECK_STAGE, FieldPath, JobPlan, KEY_LOOKUP_STAGE, LoggedBuild};
 
 /// The decoded bytes that one task of the column check reads, and the least that a fragment counts as.
 const CHECKED_BYTES_PER_TASK: u64 = 256 << 20;
@@ -100,9 +100,16 @@ impl ReplacingImport {
             .transpose()
     }
 
-    /// Plans each index of the latest version that no job builds as it is now defined.
+    /// Plans each index of the latest version that no job builds as it is now defined, and at first the
+    /// key lookups.
     fn plan_indexes(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         let (logged, latest) = (view.logged, &view.latest);
+        let is_planned = |index: &Index| logged.list_jobs().any(|job| job.plan.spec == index.spec);
+        let is_first_plan = logged.list_index_jobs().next().is_none()
+            && logged.list_stage_jobs(KEY_LOOKUP_STAGE).next().is_none();
+        if !is_first_plan && latest.indexes.iter().all(is_planned) {
+            return Ok(Vec::new());
+        }
         let rows = self.import.collect_rows(view)?;
         let fragments = rows.create_fragments(&rows.schema, 0)?;
         if fragments.is_empty() {
@@ -132,13 +139,12 @@ impl ReplacingImport {
             fleet: view.fleet,
             task_row_count: None,
         };
-        let is_planned = |index: &Index| logged.list_jobs().any(|job| job.plan.spec == index.spec);
         let mut plans = Vec::new();
         for Index { spec, .. } in latest.indexes.iter().filter(|index| !is_planned(index)) {
             let model = ModelInputs::from_query_samples(spec, latest, view.query_samples);
             plans.extend(planner.plan_segments(spec, &shards, model)?);
         }
-        if !plans.is_empty() && logged.list_index_jobs().next().is_none() {
+        if is_first_plan {
             plans.extend(planner.plan_key_lookups(&source));
         }
         Ok(link_to_fragments(logged, plans))
@@ -199,14 +205,18 @@ impl BuildKind for ReplacingImport {
 
     fn count_discarded_rows(&self, logged: &LoggedBuild) -> Result<u64> {
         Ok(Decisions::from_log(logged)?
-            .into_discarded_rows()
+            .collect_discarded_rows()
             .count_rows())
     }
 
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
         let rows = self.collect_rows(view)?;
+        let compacted_ids = collect_compacted_ids(view.logged)?;
         let collect_indexes = |is_of_source: bool| {
-            let is_match = |plan: &JobPlan| plan.first_new_ordinal.is_some() == is_of_source;
+            let is_match = |plan: &JobPlan| {
+                plan.first_new_ordinal.is_some() == is_of_source
+                    && !covers_compacted_fragment(plan, &compacted_ids)
+            };
             let indexes = view.latest.indexes.iter();
             let indexes = indexes.map(|it| view.logged.collect_index_part(&it.spec, is_match));
             Vec::from_iter(indexes.filter(|index| !index.segments.is_empty()))

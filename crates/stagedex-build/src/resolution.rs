@@ -1,9 +1,10 @@
 //! Plans how a replacement with `if_greater` resolves the writes after its `since_version`.
 //!
 //! A catch-up is a series of rounds. Workers read the writes up to the latest version, which is then the
-//! *resolved* version. They apply the filters of its deletes to the source, if there are any. They
-//! resolve each key that these writes have changed, and index the stored fragments that keep a row. The
-//! first catch-up also compares the source with all stored rows, to find the keys of the greater ones.
+//! *resolved* version. They apply the filters of its deletes that list no keys to the source, if there are
+//! any. They resolve each key that these writes have changed, and index the stored fragments that keep a
+//! row. The first catch-up finds the keys' rows by a [`crate::key_shuffle`] of both sides, which also shows
+//! the stored rows that are greater. A later one searches for them.
 //!
 //! | Rule | Without it |
 //! | --- | --- |
@@ -15,25 +16,25 @@
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use stagedex_core::{FileRef, FragmentId, Result, Schema, TaskSpec, codec, split_by_bytes};
+use stagedex_core::{Error, FileRef, FragmentId, Result, Schema, TaskSpec, codec, split_by_bytes};
 use stagedex_table::{Manifest, NewRows};
 
 use crate::build_kind::BuildView;
-use crate::catch_up::plan_catch_up;
+use crate::catch_up::plan_current_jobs;
 use crate::catch_up_schedule::LARGE_ROUND_ROW_COUNT;
 use crate::import::link_to_fragments;
 use crate::job::Job;
-use crate::join_plan::{JoinPlanner, MATCHED_ROW_BYTES};
+use crate::join_plan::{GROUP_BYTES, MATCHED_ROW_BYTES};
+use crate::key_shuffle::{KeyShuffle, plan_shuffle};
 use crate::resolution_tasks::{
-    COMPARISON_STAGE, ComparisonParameters, FILTER_STAGE, FilterParameters, HISTORY_STAGE,
-    HistoryOutput, HistoryParameters, KeySelection, RESOLUTION_STAGE, ResolutionParameters,
-    extend_columns,
+    FILTER_STAGE, FilterParameters, HISTORY_STAGE, HistoryOutput, HistoryParameters, KeySelection,
+    RESOLUTION_STAGE, ResolutionParameters, ResolvedKeys, extend_columns,
 };
 use crate::resolved_rows::{
-    Decisions, KeptRows, collect_filtered_rows, collect_greater_rows, collect_written_rows,
-    decode_history_end, decode_outputs,
+    Decisions, collect_compacted_ids, collect_filtered_rows, collect_written_rows,
+    covers_compacted_fragment, decode_history_end, decode_outputs,
 };
-use crate::{FieldPath, JobPlan, RowSet};
+use crate::{FieldPath, JobPlan};
 
 const MAX_HISTORY_TASK_COUNT: u64 = 256;
 const MIN_TASK_VERSION_COUNT: u64 = 2;
@@ -42,8 +43,10 @@ const TASK_MEMORY_BYTES: u64 = 96 << 20;
 /// Reading the writes of one version takes about as long as indexing this many rows.
 const VERSION_ROW_COUNT: u64 = LARGE_ROUND_ROW_COUNT / 20;
 const FILTERED_ROWS_PER_TASK: u64 = 2 << 20;
-/// A task takes no further fragment or file once it would exceed this many keys.
-const RESOLVED_KEYS_PER_TASK: u64 = 1 << 19;
+/// A round has a task for each thread of the fleet, within these limits on its keys. Each key costs
+/// several reads, and each task those of both lists of fragments.
+const MIN_TASK_KEY_COUNT: u64 = 256;
+const MAX_TASK_KEY_COUNT: u64 = 1 << 19;
 
 /// Where a task of [`RESOLUTION_STAGE`] finds some of its keys.
 enum KeyInput {
@@ -72,6 +75,23 @@ fn create_selection(inputs: &[KeyInput]) -> KeySelection {
         }
     }
     selection
+}
+
+/// Returns at least one task of [`RESOLUTION_STAGE`], each with its memory.
+fn split_inputs(inputs: &[KeyInput], parallelism: u32) -> Vec<(ResolvedKeys, u64)> {
+    let count_keys = |inputs: &[KeyInput]| inputs.iter().map(KeyInput::count_keys).sum::<u64>();
+    let key_count = count_keys(inputs).div_ceil(parallelism.max(1).into());
+    let key_count = key_count.clamp(MIN_TASK_KEY_COUNT, MAX_TASK_KEY_COUNT);
+    let mut groups = Vec::from_iter(split_by_bytes(inputs, key_count, KeyInput::count_keys));
+    groups.resize(groups.len().max(1), &[]);
+    let create_task = |inputs| {
+        let key_bytes = 2 * MATCHED_ROW_BYTES * count_keys(inputs).min(MAX_TASK_KEY_COUNT);
+        (
+            ResolvedKeys::Selection(create_selection(inputs)),
+            TASK_MEMORY_BYTES + key_bytes,
+        )
+    };
+    groups.into_iter().map(create_task).collect()
 }
 
 /// The files of some history jobs.
@@ -122,11 +142,16 @@ impl<'a> ResolutionPlanner<'a> {
         let Some(resolved) = view.find_outdated_resolution() else {
             return false;
         };
-        let version_count = view.latest.version.number - resolved.version.number;
+        // No writer waits for a staged import, and each of its catch-ups stores a whole change.
+        let version_count = match view.is_staged {
+            true => 0,
+            false => view.latest.version.number - resolved.version.number,
+        };
         let ids = resolved.next_fragment_id..FragmentId::MAX;
         let fragments = view.latest.fragments.iterate_range(ids);
         let row_count: u64 = fragments.map(|it| it.count_live_rows()).sum();
-        view.logged.is_complete() && row_count + version_count * VERSION_ROW_COUNT >= min_row_count
+        view.logged.is_complete()
+            && (row_count + version_count * VERSION_ROW_COUNT).max(1) >= min_row_count
     }
 
     /// Returns the job that reads the writes after the resolved version, or else after `since_version`.
@@ -171,48 +196,85 @@ impl<'a> ResolutionPlanner<'a> {
         let files = DeleteFiles::from_jobs(&pending)?;
         let filter_jobs = Vec::from_iter(logged.list_stage_jobs(FILTER_STAGE).filter(is_pending));
         let is_filtered = filter_jobs.iter().any(|it| it.number > last_history.number);
+        let is_usable = |it: &KeyShuffle<'_>| {
+            previous.is_some()
+                || it.source.number > last_history.number
+                    && it.has_types_of(&self.schema, self.if_greater)
+        };
+        let shuffle = KeyShuffle::from_log(logged).filter(is_usable);
+        let mut inputs = Vec::from_iter(pending.iter().chain(&previous).map(|it| it.to_input()));
         let mut plans = Vec::new();
-        if !is_filtered && (previous.is_none() || !files.with_filters.is_empty()) {
-            plans.extend(self.plan_filters(files.with_filters, previous.is_none())?);
-            if previous.is_none() {
-                plans.extend(self.plan_comparison(resolved)?);
+        match shuffle {
+            None if previous.is_some() => {
+                return Err(Error::internal("the import has no key shuffle"));
             }
-        } else {
-            let written_rows = collect_written_rows(logged, resolved)?;
-            let (mut stored, mut source) = (RowSet::default(), RowSet::default());
-            if let Some(job) = earlier.last() {
-                let ids = decode_history_end(job)?.next_fragment_id..FragmentId::MAX;
-                for fragment in resolved.fragments.iterate_range(ids) {
-                    let offsets = stored.0.entry(fragment.id).or_default();
-                    offsets.insert_range(0..fragment.row_count);
-                }
-                source = collect_filtered_rows(filter_jobs.into_iter())?;
-            } else {
-                stored = collect_greater_rows(logged)?;
-                stored.add_rows(written_rows.clone());
+            None => {
+                plans.extend(self.plan_filters(files.with_filters, true)?);
+                let source = self.rows.create_fragments(&self.schema, 0)?;
+                let stored = Vec::from_iter(
+                    resolved
+                        .fragments
+                        .iter()
+                        .map(|it| extend_columns(it, &self.schema)),
+                );
+                plans.extend(plan_shuffle(
+                    &self.schema,
+                    self.if_greater,
+                    &source,
+                    &stored,
+                )?);
             }
-            let parameters = ResolutionParameters {
-                if_greater: self.if_greater.into(),
-                version: resolved.version.number,
-                source: self.rows.create_fragments(&self.schema, 0)?,
-                written_rows,
-                deletions: Decisions::from_log(logged)?.deletions,
-                delete_files: files.with_keys.iter().map(|it| it.0.clone()).collect(),
-                missing_columns,
-            };
-            let inputs = (stored.0.into_iter().map(|it| KeyInput::Stored(it.0, it.1)))
-                .chain(source.0.into_iter().map(|it| KeyInput::Source(it.0, it.1)))
-                .chain((files.with_keys.into_iter()).map(|it| KeyInput::Deletes(it.0, it.1)));
-            plans.push(self.plan_keys(&Vec::from_iter(inputs), &parameters));
+            Some(_) if !is_filtered && !files.with_filters.is_empty() => {
+                plans.extend(self.plan_filters(files.with_filters, false)?);
+            }
+            Some(shuffle) => {
+                let mut parameters = ResolutionParameters {
+                    if_greater: self.if_greater.into(),
+                    version: resolved.version.number,
+                    source_lists: shuffle.list_source_lists(),
+                    partition_files: Default::default(),
+                    written_rows: collect_written_rows(logged, resolved)?,
+                    deletions: Decisions::from_log(logged)?.deletions.clone(),
+                    delete_files: files.with_keys.iter().map(|it| it.0.clone()).collect(),
+                    missing_columns,
+                };
+                let tasks = if let Some(job) = earlier.last() {
+                    let ids = decode_history_end(job)?.next_fragment_id..FragmentId::MAX;
+                    let stored = resolved.fragments.iterate_range(ids).map(|fragment| {
+                        let mut offsets = RoaringBitmap::new();
+                        offsets.insert_range(0..fragment.row_count);
+                        KeyInput::Stored(fragment.id, offsets)
+                    });
+                    let source = collect_filtered_rows(filter_jobs.into_iter())?
+                        .0
+                        .into_iter();
+                    let keys = stored
+                        .chain(source.map(|it| KeyInput::Source(it.0, it.1)))
+                        .chain(
+                            (files.with_keys.into_iter()).map(|it| KeyInput::Deletes(it.0, it.1)),
+                        );
+                    split_inputs(&Vec::from_iter(keys), self.view.fleet.parallelism)
+                } else {
+                    inputs.extend(shuffle.iterate_jobs().map(Job::to_input));
+                    let partitions;
+                    (parameters.partition_files, partitions) = shuffle.collect_partitions()?;
+                    let source_bytes = MATCHED_ROW_BYTES * shuffle.source.rows.row_count();
+                    let memory_bytes = TASK_MEMORY_BYTES + GROUP_BYTES.min(2 * source_bytes);
+                    Vec::from_iter(
+                        partitions
+                            .into_iter()
+                            .map(|it| (ResolvedKeys::Partition(it), memory_bytes)),
+                    )
+                };
+                plans.push(self.plan_keys(&tasks).with_parameters(&parameters));
+            }
         }
+        let ordinals = Vec::from_iter(plans.iter().map(|it| it.first_new_ordinal));
         let mut plans = link_to_fragments(logged, plans);
-        for plan in &mut plans {
-            if plan.get_first_stage() != FILTER_STAGE {
-                plan.first_new_ordinal = None;
-            }
+        for (plan, first_new_ordinal) in plans.iter_mut().zip(ordinals) {
+            plan.first_new_ordinal = first_new_ordinal;
             plan.is_catch_up = previous.is_some();
-            let inputs = pending.iter().chain(&previous);
-            plan.inputs.extend(inputs.map(|job| job.to_input()));
+            plan.inputs.extend_from_slice(&inputs);
         }
         Ok(plans)
     }
@@ -232,57 +294,28 @@ impl<'a> ResolutionPlanner<'a> {
             checked_column: checks_values.then(|| self.if_greater.into()),
             delete_files,
         };
-        Ok(plan.map(|plan| plan.with_parameters(&parameters)))
+        Ok(plan.map(|plan| JobPlan {
+            first_new_ordinal: Some(0),
+            ..plan.with_parameters(&parameters)
+        }))
     }
 
-    /// Returns the jobs that join the source with the rows of `resolved`.
-    fn plan_comparison(&self, resolved: &Manifest) -> Result<Vec<JobPlan>> {
-        let source = self.rows.create_fragments(&self.schema, 0)?;
-        // The key of a written row is resolved in any case.
-        let written_rows = collect_written_rows(self.view.logged, resolved)?;
-        let mut stored = resolved.fragments.to_vec();
-        stored.retain(|it| written_rows.count_fragment_rows(it.id) < it.row_count.into());
-        let stored = Vec::from_iter(stored.iter().map(|it| extend_columns(it, &self.schema)));
-        let mut planner = JoinPlanner::new(&self.schema, Some(self.if_greater))?;
-        let mut plans = Vec::new();
-        for group in planner.split_groups(&source) {
-            let plan = planner.plan_scan(COMPARISON_STAGE, &group, &stored)?;
-            plans.extend(plan.map(|plan| {
-                plan.with_parameters(&ComparisonParameters {
-                    if_greater: self.if_greater.into(),
-                    source: group.fragments.to_vec(),
-                })
-            }));
-        }
-        Ok(plans)
-    }
-
-    /// Returns the job that resolves the keys of `inputs`. It has a task even if there are none.
-    fn plan_keys(&self, inputs: &[KeyInput], parameters: &ResolutionParameters) -> JobPlan {
+    /// Returns the job that has a task for each of `tasks`, with that memory.
+    fn plan_keys(&self, tasks: &[(ResolvedKeys, u64)]) -> JobPlan {
         let mut plan = JobPlan::new_without_rows(&self.schema, RESOLUTION_STAGE, TASK_MEMORY_BYTES);
-        let mut groups = Vec::from_iter(split_by_bytes(
-            inputs,
-            RESOLVED_KEYS_PER_TASK,
-            KeyInput::count_keys,
-        ));
-        groups.resize(groups.len().max(1), &[]);
-        let tasks = &mut Arc::make_mut(&mut plan.graph).tasks;
-        let create_task = |inputs: &[KeyInput]| {
-            let key_count: u64 = inputs.iter().map(KeyInput::count_keys).sum();
-            TaskSpec {
-                parameters: codec::encode(&create_selection(inputs)),
-                memory_bytes: TASK_MEMORY_BYTES
-                    + 2 * MATCHED_ROW_BYTES * key_count.min(RESOLVED_KEYS_PER_TASK),
-                ..tasks[0].clone()
-            }
+        let specs = &mut Arc::make_mut(&mut plan.graph).tasks;
+        let create_spec = |(keys, memory_bytes): &(ResolvedKeys, u64)| TaskSpec {
+            parameters: codec::encode(keys),
+            memory_bytes: *memory_bytes,
+            ..specs[0].clone()
         };
-        *tasks = groups.into_iter().map(create_task).collect();
-        plan.with_parameters(parameters)
+        *specs = tasks.iter().map(create_spec).collect();
+        plan
     }
 
     /// Returns the jobs that index the kept fragments with the models of the source's segments.
     fn plan_segments(&self, resolved: &Manifest) -> Result<Vec<JobPlan>> {
-        let kept = KeptRows::from_log(self.view.logged, resolved)?.fragments;
+        let kept = Decisions::from_log(self.view.logged)?.list_kept_fragments(resolved);
         let latest = Arc::new(Manifest {
             schema: self.schema.clone(),
             fragments: (kept.iter().map(|it| extend_columns(it, &self.schema))).collect(),
@@ -294,9 +327,33 @@ impl<'a> ResolutionPlanner<'a> {
             resolved: None,
             ..*self.view
         };
-        let mut plans = plan_catch_up(&view, None, 1)?;
-        let indexes = &self.view.latest.indexes;
-        plans.retain(|plan| indexes.iter().any(|index| index.spec == plan.spec));
-        Ok(plans)
+        let (indexes, compacted_ids) = (
+            &self.view.latest.indexes,
+            collect_compacted_ids(view.logged)?,
+        );
+        let is_current = |Job { plan, .. }: &Job| {
+            indexes.iter().any(|index| index.spec == plan.spec)
+                && !covers_compacted_fragment(plan, &compacted_ids)
+        };
+        plan_current_jobs(&view, None, 1, &is_current)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_of_a_catch_up_spread_over_the_fleet() {
+        let create_input = |id| KeyInput::Stored(id, RoaringBitmap::from_iter(0..170));
+        for (fragment_count, parallelism, expected_count) in [
+            (0, 400, 1),
+            (30, 400, 30),
+            (65_000, 400, 402),
+            (65_000, 1, 22),
+        ] {
+            let inputs = Vec::from_iter((0..fragment_count).map(create_input));
+            assert_eq!(split_inputs(&inputs, parallelism).len(), expected_count);
+        }
     }
 }

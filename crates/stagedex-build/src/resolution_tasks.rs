@@ -1,5 +1,6 @@
 //! The parameters and the outputs of the tasks with which a replacement applies `if_greater`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,8 @@ use crate::{FieldPath, RowSet};
 
 /// A task reads the writes of consecutive versions, and fails with `Conflict` if one cannot be resolved.
 pub const HISTORY_STAGE: &str = "history";
-/// A task compares one group of the source's fragments with its slices, which are stored rows.
-pub const COMPARISON_STAGE: &str = "compare";
+/// A task divides the keys, the values of `if_greater` and the addresses of its slices into partitions.
+pub const PARTITION_STAGE: &str = "key_shuffle";
 /// A task applies the filters of deletes to its slices, which are of the source, and outputs a [`RowSet`].
 pub const FILTER_STAGE: &str = "filter";
 /// A task finds all rows of some keys, in the source and in the table, and decides which of them stay.
@@ -37,6 +38,8 @@ pub struct HistoryOutput {
     pub written_fragments: Vec<(FragmentId, u32)>,
     /// The compactions, oldest first, of the fragments that were added after `since_version`.
     pub row_moves: Vec<RowMove>,
+    /// The sources of all compactions.
+    pub compacted_ids: Vec<FragmentId>,
     /// Whether one of the files has [`Deletes::filters`].
     pub has_filters: bool,
     /// The number of keys in each of the files.
@@ -47,31 +50,37 @@ pub struct HistoryOutput {
 pub struct Deletes {
     /// Those that a filter listed.
     pub listed_keys: Vec<Key>,
-    /// The filters that are more than a list of keys.
+    /// The filters that list keys and also test something else, each with those keys.
+    pub keyed_filters: Vec<(String, Vec<Key>)>,
+    /// The filters that list no keys.
     pub filters: Vec<String>,
-    /// Those of the rows that `filters` deleted. Other rows of these keys may remain.
+    /// Those of the rows that both kinds of filter deleted. Other rows of these keys may remain.
     pub matched_keys: Vec<Key>,
     /// Those of the rows that an update may have replaced. A filter that deletes the new row need not
     /// match the source's copy of the old one.
     pub updated_keys: Vec<Key>,
 }
 
-/// The `parameters` of a graph of [`COMPARISON_STAGE`].
-#[derive(Serialize, Deserialize)]
-pub struct ComparisonParameters {
-    pub if_greater: String,
-    /// Their ids are ordinals.
-    pub source: Vec<Arc<Fragment>>,
+impl Deletes {
+    /// Iterates over the keys of which the source may lose a row.
+    pub fn iterate_deleted_keys(&self) -> impl Iterator<Item = &Key> {
+        let filtered = self.keyed_filters.iter().flat_map(|(_, keys)| keys);
+        (self.listed_keys.iter().chain(&self.matched_keys)).chain(filtered)
+    }
 }
 
-/// The `metadata` of the output of a task of [`COMPARISON_STAGE`]. A stored row may be in both sets.
-#[derive(Default, Serialize, Deserialize)]
-pub struct ComparedRows {
-    /// The stored rows that are greater than a source's row of their key.
-    pub greater: RowSet,
-    /// The stored rows for which the source has an equal or greater row.
-    pub not_greater: RowSet,
+/// The `parameters` of a graph of [`PARTITION_STAGE`].
+#[derive(Serialize, Deserialize)]
+pub struct PartitionParameters {
+    pub if_greater: String,
+    pub partition_count: u32,
+    /// Whether the slices are of the source. The last file of a task then has their `Vec<Fragment>`.
+    pub is_source: bool,
 }
+
+/// The `metadata` of the output of a task of [`PARTITION_STAGE`]: for each of its files of rows, the
+/// length of each partition.
+pub type PartitionLengths = Vec<Vec<u32>>;
 
 /// The `parameters` of a graph of [`FILTER_STAGE`].
 #[derive(Serialize, Deserialize)]
@@ -88,11 +97,13 @@ pub struct ResolutionParameters {
     pub if_greater: String,
     /// The number of the resolved version.
     pub version: u64,
-    /// Their ids are ordinals.
-    pub source: Vec<Arc<Fragment>>,
+    /// Each is a `Vec<Fragment>`, and together they list the source. The ids are ordinals.
+    pub source_lists: Vec<FileRef>,
+    /// In the first round, the files of [`PARTITION_STAGE`] for the source and for the table.
+    pub partition_files: [Vec<FileRef>; 2],
     /// The rows of `version` that were written after `since_version`.
     pub written_rows: RowSet,
-    /// What the filters, and the keys of earlier rounds, have done to `source`.
+    /// What the filters, and the keys of earlier rounds, have done to the source.
     pub deletions: SourceDeletions,
     /// The [`Deletes`] whose keys `deletions` lacks.
     pub delete_files: Vec<FileRef>,
@@ -100,7 +111,24 @@ pub struct ResolutionParameters {
     pub missing_columns: Vec<FieldPath>,
 }
 
-/// The `parameters` of a task of [`RESOLUTION_STAGE`], which resolves the keys of all of these.
+/// The `parameters` of a task of [`RESOLUTION_STAGE`].
+#[derive(Serialize, Deserialize)]
+pub enum ResolvedKeys {
+    /// Those of one partition that were written or deleted, or have a greater row in the table.
+    Partition(KeyPartition),
+    /// The task searches the source and the table for them.
+    Selection(KeySelection),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KeyPartition {
+    pub index: u32,
+    pub partition_count: u32,
+    /// Its bytes in each of [`ResolutionParameters::partition_files`].
+    pub ranges: [Vec<Range<u64>>; 2],
+}
+
+/// The keys of all of these.
 #[derive(Default, Serialize, Deserialize)]
 pub struct KeySelection {
     pub stored_rows: RowSet,
@@ -110,12 +138,12 @@ pub struct KeySelection {
 }
 
 /// Rows of the source. No later write removes one from any of the sets.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SourceDeletions {
     pub deleted: RowSet,
-    /// Those whose key is among the [`Deletes::matched_keys`].
+    /// Those whose key is among the [`Deletes::matched_keys`], and still had a row from `since_version`.
     pub of_matched_keys: RowSet,
-    /// Those whose key is among the [`Deletes::updated_keys`].
+    /// Likewise for the [`Deletes::updated_keys`].
     pub of_updated_keys: RowSet,
 }
 

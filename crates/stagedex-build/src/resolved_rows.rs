@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use stagedex_core::{Error, Fragment, Result, codec};
@@ -9,10 +10,9 @@ use stagedex_table::{Manifest, RowRanges, VersionRecord};
 
 use crate::job::Job;
 use crate::resolution_tasks::{
-    COMPARISON_STAGE, ComparedRows, FILTER_STAGE, HISTORY_STAGE, HistoryOutput, RESOLUTION_STAGE,
-    ResolvedRows, SourceDeletions,
+    FILTER_STAGE, HISTORY_STAGE, HistoryOutput, RESOLUTION_STAGE, ResolvedRows, SourceDeletions,
 };
-use crate::{LoggedBuild, MatchedRows, RowSet};
+use crate::{AttemptId, JobPlan, LoggedBuild, MatchedRows, RowSet};
 
 /// Decodes the logged parameters or output of a task that compares an import with stored rows. Those of
 /// 0.5.0 are shorter, and hold decisions on single rows, from which those on keys cannot be derived.
@@ -69,17 +69,22 @@ pub(crate) fn collect_written_rows(logged: &LoggedBuild, resolved: &Manifest) ->
     Ok(rows)
 }
 
-/// Returns the stored rows that are greater than all rows of their key in the source, which has some.
-pub(crate) fn collect_greater_rows(logged: &LoggedBuild) -> Result<RowSet> {
-    let (mut greater, mut not_greater) = (RowSet::default(), RowSet::default());
-    let jobs = logged.list_stage_jobs(COMPARISON_STAGE);
-    for output in jobs.flat_map(decode_outputs::<ComparedRows>) {
-        let output = output?;
-        greater.add_rows(output.greater);
-        not_greater.add_rows(output.not_greater);
+/// Returns the fragments that were compacted after `since_version`, up to the resolved version.
+pub(crate) fn collect_compacted_ids(logged: &LoggedBuild) -> Result<RoaringBitmap> {
+    let (jobs, mut ids) = (logged.list_stage_jobs(HISTORY_STAGE), RoaringBitmap::new());
+    for output in jobs.flat_map(decode_outputs::<HistoryOutput>) {
+        ids.extend(output?.compacted_ids);
     }
-    greater.remove_rows(&not_greater);
-    Ok(greater)
+    Ok(ids)
+}
+
+/// Whether the commit must omit the segments of `plan`, whose statistics would count moved rows twice.
+pub(crate) fn covers_compacted_fragment(plan: &JobPlan, compacted_ids: &RoaringBitmap) -> bool {
+    plan.first_new_ordinal.is_none()
+        && plan
+            .fragments
+            .iter()
+            .any(|it| compacted_ids.contains(it.id))
 }
 
 /// Returns the rows of the source that the filters of `jobs` match.
@@ -92,35 +97,78 @@ pub(crate) fn collect_filtered_rows<'a>(jobs: impl Iterator<Item = &'a Job>) -> 
 }
 
 /// The last decision on each row. Without one, a row of the source stays, and a stored one does not.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Decisions {
+    /// Those whose outputs it has, in order.
+    attempts: Vec<AttemptId>,
     pub deletions: SourceDeletions,
     kept_stored_rows: RowSet,
     dropped_source_rows: RowSet,
 }
 
+/// Lets a catch-up decode only its own outputs. Clones share it, and it is no part of a log's value.
+#[derive(Clone, Default)]
+pub(crate) struct DecisionCache(Arc<Mutex<Arc<Decisions>>>);
+
+impl PartialEq for DecisionCache {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for DecisionCache {}
+
+impl std::fmt::Debug for DecisionCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("DecisionCache")
+    }
+}
+
 impl Decisions {
-    pub fn from_log(logged: &LoggedBuild) -> Result<Self> {
-        let mut rows = Self::default();
-        rows.deletions.deleted = collect_filtered_rows(logged.list_stage_jobs(FILTER_STAGE))?;
-        let jobs = logged.list_stage_jobs(RESOLUTION_STAGE);
-        for output in jobs.flat_map(decode_outputs::<ResolvedRows>) {
-            let output = output?;
-            rows.deletions.deleted.add_rows(output.deletions.deleted);
-            (rows.deletions.of_matched_keys).add_rows(output.deletions.of_matched_keys);
-            (rows.deletions.of_updated_keys).add_rows(output.deletions.of_updated_keys);
-            (rows.kept_stored_rows).remove_rows(&output.dropped_stored_rows);
-            rows.kept_stored_rows.add_rows(output.kept_stored_rows);
-            (rows.dropped_source_rows).remove_rows(&output.kept_source_rows);
-            (rows.dropped_source_rows).add_rows(output.dropped_source_rows);
+    pub fn from_log(logged: &LoggedBuild) -> Result<Arc<Self>> {
+        let is_filter = |job: &Job| job.plan.get_first_stage() == FILTER_STAGE;
+        let jobs = logged.list_jobs();
+        let jobs = jobs.filter(|it| is_filter(it) || it.plan.get_first_stage() == RESOLUTION_STAGE);
+        let outputs =
+            Vec::from_iter(jobs.flat_map(|job| job.list_accepted().map(move |it| (job, it))));
+        let mut rows = logged.decision_cache.0.lock();
+        let attempts = outputs.iter().map(|(_, accepted)| &accepted.attempt);
+        if !attempts.take(rows.attempts.len()).eq(&rows.attempts) {
+            *rows = Arc::default();
         }
-        Ok(rows)
+        for (job, accepted) in &outputs[rows.attempts.len()..] {
+            let (rows, metadata) = (Arc::make_mut(&mut rows), &accepted.output.metadata);
+            match is_filter(job) {
+                true => (rows.deletions.deleted).add_rows(decode_comparison_message(metadata)?),
+                false => rows.apply_output(decode_comparison_message(metadata)?),
+            }
+            rows.attempts.push(accepted.attempt);
+        }
+        Ok(rows.clone())
+    }
+
+    fn apply_output(&mut self, output: ResolvedRows) {
+        self.deletions.deleted.add_rows(output.deletions.deleted);
+        (self.deletions.of_matched_keys).add_rows(output.deletions.of_matched_keys);
+        (self.deletions.of_updated_keys).add_rows(output.deletions.of_updated_keys);
+        (self.kept_stored_rows).remove_rows(&output.dropped_stored_rows);
+        self.kept_stored_rows.add_rows(output.kept_stored_rows);
+        (self.dropped_source_rows).remove_rows(&output.kept_source_rows);
+        (self.dropped_source_rows).add_rows(output.dropped_source_rows);
+    }
+
+    /// Returns the fragments of `resolved` in which a row stays.
+    pub fn list_kept_fragments(&self, resolved: &Manifest) -> Vec<Arc<Fragment>> {
+        let ids = self.kept_stored_rows.0.keys();
+        ids.filter_map(|&id| resolved.find_fragment(id).cloned())
+            .collect()
     }
 
     /// Returns the rows of the source that the commit deletes.
-    pub fn into_discarded_rows(mut self) -> RowSet {
-        self.dropped_source_rows.add_rows(self.deletions.deleted);
-        self.dropped_source_rows
+    pub fn collect_discarded_rows(&self) -> RowSet {
+        let mut rows = self.dropped_source_rows.clone();
+        rows.add_rows(self.deletions.deleted.clone());
+        rows
     }
 }
 
@@ -136,15 +184,12 @@ impl KeptRows {
     /// `logged` has resolved all writes up to `resolved`.
     pub fn from_log(logged: &LoggedBuild, resolved: &Manifest) -> Result<Self> {
         let decisions = Decisions::from_log(logged)?;
-        let (mut fragments, mut replaced) = (Vec::new(), RowSet::default());
-        for (&id, kept) in &decisions.kept_stored_rows.0 {
-            let Some(fragment) = resolved.find_fragment(id) else {
-                continue;
-            };
-            let mut offsets = RoaringBitmap::new();
+        let (fragments, mut replaced) =
+            (decisions.list_kept_fragments(resolved), RowSet::default());
+        for fragment in &fragments {
+            let (id, mut offsets) = (fragment.id, RoaringBitmap::new());
             offsets.insert_range(0..fragment.row_count);
-            offsets -= kept;
-            fragments.push(fragment.clone());
+            offsets -= &decisions.kept_stored_rows.0[&id];
             if !offsets.is_empty() {
                 replaced.0.insert(id, offsets);
             }
@@ -153,7 +198,7 @@ impl KeptRows {
             fragments,
             deleted: MatchedRows {
                 replaced,
-                discarded: decisions.into_discarded_rows(),
+                discarded: decisions.collect_discarded_rows(),
             },
         })
     }

@@ -95,10 +95,6 @@ impl RowSet {
         self.0.values().map(RoaringBitmap::len).sum()
     }
 
-    pub(crate) fn count_fragment_rows(&self, id: FragmentId) -> u64 {
-        self.0.get(&id).map_or(0, RoaringBitmap::len)
-    }
-
     pub(crate) fn intersect_rows(&self, other: &Self) -> Self {
         let intersect =
             |(id, offsets): (&FragmentId, &RoaringBitmap)| Some((*id, offsets & other.0.get(id)?));

@@ -4,6 +4,7 @@
 //! names the change, which queries with `staged_build` apply to the latest version.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stagedex_core::{Error, Result, codec};
@@ -51,7 +52,7 @@ impl PendingCommit<'_> {
         self.driver.final_files.discard_checks().await;
         announcer.set_staged(false);
         self.driver.set_staged(false);
-        self.rounds = FinalRounds::default();
+        self.rounds = FinalRounds::new(term.environment.now());
         Ok(())
     }
 
@@ -150,8 +151,8 @@ impl PendingCommit<'_> {
         wait_for_transaction(term, build, |it| it.is_published().then_some(())).await;
     }
 
-    /// Waits until the table differs from `staged` in its indexes or by many rows, or after `interval` in
-    /// any way. Returns the jobs that index the new rows.
+    /// Waits until the table differs from `staged` in its indexes or by many rows, or in any way after
+    /// `interval` or while a query waits for it. Returns the jobs that index the new rows.
     async fn wait_for_refresh(
         &self,
         staged: &Manifest,
@@ -165,7 +166,15 @@ impl PendingCommit<'_> {
         loop {
             term.environment.sleep(MIN_REFRESH_INTERVAL).await;
             let latest = self.driver.create_view().latest;
-            if term.environment.now() >= deadline || list_builds(&latest) != list_builds(staged) {
+            let is_requested = self.driver.kind.compares_stored_rows()
+                && build
+                    .handle
+                    .is_refresh_requested
+                    .swap(false, Ordering::Relaxed);
+            if is_requested
+                || term.environment.now() >= deadline
+                || list_builds(&latest) != list_builds(staged)
+            {
                 return self.plan_catch_up(1);
             }
             if std::mem::replace(&mut version, latest.version) != version {

@@ -1,7 +1,7 @@
 //! One period of leadership. It knows the latest head of each table, and the builds that it runs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub(crate) struct BuildHandle {
     pub loaded: CancellationToken,
     /// Set once the build is closed.
     pub timeline: OnceLock<BuildTimeline>,
+    /// Whether a query waits until the staged build has resolved the latest writes.
+    pub is_refresh_requested: AtomicBool,
 }
 
 /// A build that a head shows as open.

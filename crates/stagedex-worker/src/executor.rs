@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use stagedex_build::{
-    AttemptControl, COLUMN_CHECK_STAGE, COMPARISON_STAGE, FILTER_STAGE, HISTORY_STAGE, Lease,
+    AttemptControl, COLUMN_CHECK_STAGE, FILTER_STAGE, HISTORY_STAGE, Lease, PARTITION_STAGE,
     RESOLUTION_STAGE, ROW_MATCH_STAGE, TaskExecutor, WorkerCapacity, run_file_check,
 };
 use stagedex_core::timing::get_thread_cpu_time;
@@ -24,11 +24,12 @@ use crate::context::{AttemptFiles, run_attempt};
 use crate::import::run_import_task;
 use crate::index_types::{get_index_type, get_overhead_bytes};
 use crate::key_lookup::run_key_lookup_task;
+use crate::key_shuffle::run_partition_task;
 use crate::memory::{CACHE_DIVISOR, MIB, MemoryBudget};
 use crate::row_match::run_row_match;
 use crate::row_resolution::run_resolution_task;
 use crate::shared_files::SharedFiles;
-use crate::source_scan::{run_comparison_task, run_filter_task};
+use crate::source_filters::run_filter_task;
 use crate::table_versions::TableVersions;
 use crate::verification::run_verify_task;
 use crate::write_history::run_history_task;
@@ -211,8 +212,8 @@ impl Executor {
                     run_row_match(versions)
                 } else if lease.stage == HISTORY_STAGE {
                     run_history_task(versions)
-                } else if lease.stage == COMPARISON_STAGE {
-                    run_comparison_task(lease, &files)
+                } else if lease.stage == PARTITION_STAGE {
+                    run_partition_task(lease, &files)
                 } else if lease.stage == FILTER_STAGE {
                     run_filter_task(lease, &files)
                 } else if lease.stage == RESOLUTION_STAGE {

@@ -9,6 +9,7 @@ use stagedex_build::{MATCHED_ROW_BYTES, RowSet};
 use stagedex_core::{Error, ErrorKind, Fragment, FragmentSlice, Key, Result, RowAddress, Schema};
 use stagedex_index::{
     KeyColumn, KeyColumnBuilder, RowBatch, RowSource, get_arrow_type, narrow_key_search,
+    scan_key_rows,
 };
 use stagedex_rows::measure_array;
 use stagedex_scalar::create_slices;
@@ -25,6 +26,17 @@ pub(crate) fn read_keys(batch: &RowBatch) -> Result<KeyColumn> {
     let mut keys = KeyColumnBuilder::default();
     keys.extend_from_array(&batch.columns[0])?;
     Ok(keys.build())
+}
+
+/// Passes rows to its argument.
+pub(crate) type RowScan<'a> = &'a dyn Fn(&mut dyn FnMut(RowBatch) -> Result<()>) -> Result<()>;
+
+/// A copy of the strings releases the pages around them.
+pub(crate) fn compact_strings(values: ArrayRef) -> ArrayRef {
+    match values.as_string_view_opt() {
+        Some(strings) => Arc::new(strings.gc()),
+        None => values,
+    }
 }
 
 /// Returns `key` for an error message.
@@ -109,6 +121,20 @@ impl KeySearch<'_> {
         fragments: &[Arc<Fragment>],
         held_bytes: u64,
     ) -> Result<KeyRows> {
+        self.collect_rows(keys, held_bytes, &|visit| {
+            let slices = narrow_key_search(keys, fragments, self.files)?;
+            let columns = [&*self.schema.key, self.if_greater];
+            scan_key_rows(keys, &slices, &columns, self.reader, visit)
+        })
+    }
+
+    /// Like [`Self::find_rows`], among the keys and values of `scan`.
+    pub fn collect_rows(
+        &self,
+        keys: &[Key],
+        held_bytes: u64,
+        scan: RowScan<'_>,
+    ) -> Result<KeyRows> {
         let column = &self.schema.columns[find_order_column(self.schema, self.if_greater)?];
         let mut arrays = vec![new_empty_array(&get_arrow_type(&column.column_type)?)];
         let require_bytes = |row_bytes: u64| {
@@ -126,12 +152,7 @@ impl KeySearch<'_> {
         require_bytes(0)?;
         let key_indexes = HashMap::<_, u32>::from_iter(keys.iter().zip(0..));
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
-        let slices = match keys.is_empty() {
-            true => Vec::new(),
-            false => narrow_key_search(keys, fragments, self.files)?,
-        };
-        let columns = [&*self.schema.key, self.if_greater];
-        self.reader.scan_rows(&slices, &columns, &mut |batch| {
+        scan(&mut |batch| {
             let (batch_keys, mut offsets) = (read_keys(&batch)?, Vec::new());
             for (offset, &address) in batch.addresses.iter().enumerate() {
                 if let Some(&key_index) = key_indexes.get(&batch_keys.get_key(offset)) {
@@ -148,11 +169,7 @@ impl KeySearch<'_> {
             }
             let offsets = UInt32Array::from(offsets);
             let values = arrow_select::take::take(&batch.columns[1], &offsets, None);
-            let mut values = values.map_err(Error::internal)?;
-            // A copy of the strings releases the pages around them.
-            if let Some(strings) = values.as_string_view_opt() {
-                values = Arc::new(strings.gc());
-            }
+            let values = compact_strings(values.map_err(Error::internal)?);
             size_bytes +=
                 2 * (measure_array(&values) + (offsets.len() * size_of::<KeyRow>()) as u64);
             arrays.push(values);

@@ -10,7 +10,7 @@ use stagedex_build::{
     MATCHED_ROW_BYTES, MatchOutput, MatchParameters, Recheck, RowSet, decode_comparison_message,
 };
 use stagedex_core::{
-    Error, Fragment, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
+    Error, FragmentSlice, Key, Result, RowAddress, RowChecksum, TaskOutput, codec,
 };
 use stagedex_index::{RowBatch, RowSource};
 use stagedex_rows::measure_array;
@@ -19,7 +19,7 @@ use stagedex_writer::{compare_order_values, find_order_column};
 use crate::column_check::{MissingValues, check_dropped_rows};
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::key_rows::{
-    KeySearch, check_source_values, read_keys, select_slices, visit_key_batches,
+    KeySearch, RowScan, check_source_values, read_keys, select_slices, visit_key_batches,
 };
 use crate::memory::MIB;
 use crate::table_versions::TableVersions;
@@ -46,11 +46,10 @@ pub(crate) fn run_row_match(versions: TableVersions<'_>) -> Result<TaskOutput> {
         matched: MatchOutput::default(),
         scanned_rows: RowChecksum::default(),
     };
+    let source = Vec::from_iter(parameters.source.iter().cloned().map(FragmentSlice::from));
     scan_chunks(
         files,
-        &reader,
-        &parameters.source,
-        &columns,
+        &|visit| reader.scan_rows(&source, &columns, visit),
         &mut |batches| {
             let chunk = Chunk::new(batches, &parameters)?;
             match parameters
@@ -70,13 +69,11 @@ pub(crate) fn run_row_match(versions: TableVersions<'_>) -> Result<TaskOutput> {
     })
 }
 
-/// Passes the rows of `source`, which has some, to `visit` in chunks that fit the task's memory. A worker
+/// Passes the rows of `scan` to `visit` in chunks that fit the task's memory. A worker
 /// with less memory than planned thus scans its slices once for each chunk of the group.
 pub(crate) fn scan_chunks(
     files: &AttemptFiles,
-    reader: &dyn RowSource,
-    source: &[Arc<Fragment>],
-    columns: &[&str],
+    scan: RowScan<'_>,
     visit: &mut dyn FnMut(Vec<RowBatch>) -> Result<()>,
 ) -> Result<()> {
     let max_chunk_bytes = files
@@ -84,9 +81,8 @@ pub(crate) fn scan_chunks(
         .get_task_bytes()
         .saturating_sub(SCAN_MEMORY_BYTES);
     let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
-    let source = Vec::from_iter(source.iter().cloned().map(FragmentSlice::from));
     files.resume_computing()?;
-    reader.scan_rows(&source, columns, &mut |batch| {
+    scan(&mut |batch| {
         if chunk_bytes > max_chunk_bytes.max(MIN_CHUNK_BYTES) {
             visit(std::mem::take(&mut chunk))?;
             chunk_bytes = 0;
@@ -100,7 +96,11 @@ pub(crate) fn scan_chunks(
         chunk.push(batch);
         Ok(())
     })?;
-    visit(chunk)
+    if chunk.is_empty() {
+        Ok(())
+    } else {
+        visit(chunk)
+    }
 }
 
 /// Returns the second column of `batches`, which is `if_greater`. Fails if a value is null or NaN.

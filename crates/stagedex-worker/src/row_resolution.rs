@@ -1,21 +1,33 @@
 //! Decides which rows of a key a replacement with `if_greater` keeps: the source's or the table's.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use arrow_array::ArrayRef;
 use stagedex_build::{
-    KeySelection, MATCHED_ROW_BYTES, ResolutionParameters, ResolvedRows, RowSet,
-    decode_comparison_message,
+    KeyPartition, KeySelection, MATCHED_ROW_BYTES, ResolutionParameters, ResolvedKeys,
+    ResolvedRows, RowSet, decode_comparison_message,
 };
 use stagedex_core::{Error, Fragment, Key, Result, TaskOutput, codec};
+use stagedex_index::RowBatch;
 use stagedex_writer::compare_order_values;
 
 use crate::column_check::check_dropped_rows;
-use crate::context::FragmentFiles;
-use crate::key_rows::{KeyRow, KeySearch, format_key, read_keys, select_slices, visit_key_batches};
+use crate::context::{AttemptFiles, FragmentFiles};
+use crate::key_rows::{
+    KeyRow, KeyRows, KeySearch, format_key, read_keys, select_slices, visit_key_batches,
+};
+use crate::key_shuffle::{compute_partition_index, read_source_lists, scan_partition};
+use crate::row_match::{concat_order_values, scan_chunks};
+use crate::source_filters::match_filters;
 use crate::table_versions::TableVersions;
 use crate::write_history::visit_deletes;
 
+/// A task evaluates each of this many filters on the rows of all their keys, which it reads together.
+const KEYED_FILTER_COUNT: usize = 512;
 /// A task searches for at most this many keys at once.
 const SEARCHED_KEY_COUNT: usize = 1 << 19;
 
@@ -82,23 +94,42 @@ pub(crate) fn run_resolution_task(versions: TableVersions<'_>) -> Result<TaskOut
             if_greater: &parameters.if_greater,
         },
         parameters: &parameters,
-        stored: versions.load_fragments(parameters.version)?,
+        versions,
+        source: OnceCell::new(),
+        stored: OnceCell::new(),
         rows: ResolvedRows::default(),
     };
     files.resume_computing()?;
-    let keys = resolver.collect_keys(&codec::decode(&assignment.task.parameters)?)?;
+    let resolved_keys = decode_comparison_message(&assignment.task.parameters)?;
+    let keys = match &resolved_keys {
+        ResolvedKeys::Partition(partition) => resolver.collect_partition_keys(partition)?,
+        ResolvedKeys::Selection(selection) => resolver.collect_selected_keys(selection)?,
+    }
+    .into_sorted_keys();
     let held_bytes = measure_keys(&keys);
     visit_key_batches(&keys, SEARCHED_KEY_COUNT, |batch| {
-        resolver.resolve_keys(batch, held_bytes)
+        let source = resolver.find_rows(Side::Source, &resolved_keys, batch, held_bytes)?;
+        let held_bytes = held_bytes + source.size_bytes;
+        let stored = resolver.find_rows(Side::Table, &resolved_keys, batch, held_bytes)?;
+        resolver.resolve_keys(batch, &source, &stored)
     })?;
-    let (search, dropped_rows) = (&resolver.search, &resolver.rows.dropped_stored_rows);
-    let slices = select_slices(&resolver.stored, dropped_rows);
-    check_dropped_rows(
-        search.reader,
-        search.schema,
-        slices,
-        &parameters.missing_columns,
-    )?;
+    if !parameters.missing_columns.is_empty() {
+        let (search, dropped_rows) = (&resolver.search, &resolver.rows.dropped_stored_rows);
+        let slices = select_slices(resolver.load_fragments(Side::Table)?, dropped_rows);
+        check_dropped_rows(
+            search.reader,
+            search.schema,
+            slices,
+            &parameters.missing_columns,
+        )?;
+    }
+    // The first round has no decision to override.
+    if let ResolvedKeys::Partition(_) = resolved_keys {
+        (
+            resolver.rows.kept_source_rows,
+            resolver.rows.dropped_stored_rows,
+        ) = Default::default();
+    }
     Ok(TaskOutput {
         metadata: codec::encode(&resolver.rows),
         ..TaskOutput::default()
@@ -113,62 +144,223 @@ fn measure_keys(keys: &[Key]) -> u64 {
     keys.iter().map(measure_key).sum()
 }
 
+/// The keys that a task will resolve.
+struct KeyList<'a> {
+    files: &'a AttemptFiles,
+    keys: Vec<Key>,
+    size_bytes: u64,
+}
+
+impl<'a> KeyList<'a> {
+    fn new(files: &'a AttemptFiles) -> Self {
+        Self {
+            files,
+            keys: Vec::new(),
+            size_bytes: 0,
+        }
+    }
+
+    fn add_keys(&mut self, keys: impl Iterator<Item = Key>) -> Result<()> {
+        let start = self.keys.len();
+        self.keys.extend(keys);
+        self.size_bytes += measure_keys(&self.keys[start..]);
+        self.files.memory.require_task_bytes(self.size_bytes)
+    }
+
+    /// Returns the distinct keys in ascending order.
+    fn into_sorted_keys(mut self) -> Vec<Key> {
+        self.keys.sort_unstable();
+        self.keys.dedup();
+        self.keys
+    }
+}
+
+/// In the order of [`ResolutionParameters::partition_files`].
+#[derive(Clone, Copy)]
+enum Side {
+    Source,
+    /// The resolved version.
+    Table,
+}
+
+/// What the deletes of one round have done to a key.
+#[derive(Clone, Copy, Default)]
+struct KeyMarks {
+    is_matched: bool,
+    is_updated: bool,
+}
+
 struct KeyResolver<'a> {
     search: KeySearch<'a>,
     parameters: &'a ResolutionParameters,
-    /// The fragments of the resolved version.
-    stored: Vec<Arc<Fragment>>,
+    versions: TableVersions<'a>,
+    /// The fragments of each side, which the task of a partition rarely needs.
+    source: OnceCell<Vec<Arc<Fragment>>>,
+    stored: OnceCell<Vec<Arc<Fragment>>>,
     rows: ResolvedRows,
 }
 
-impl KeyResolver<'_> {
-    /// Returns the distinct keys of `selection` in ascending order.
-    fn collect_keys(&self, selection: &KeySelection) -> Result<Vec<Key>> {
-        let (search, mut keys, mut size_bytes) = (&self.search, Vec::new(), 0);
-        let mut add_keys = |new_keys: Vec<Key>| {
-            size_bytes += measure_keys(&new_keys);
-            keys.extend(new_keys);
-            search.files.memory.require_task_bytes(size_bytes)
+impl<'a> KeyResolver<'a> {
+    fn load_fragments(&self, side: Side) -> Result<&[Arc<Fragment>]> {
+        let cell = [&self.source, &self.stored][side as usize];
+        if let Some(fragments) = cell.get() {
+            return Ok(fragments);
+        }
+        let (search, parameters) = (&self.search, self.parameters);
+        let fragments = match side {
+            Side::Source => {
+                read_source_lists(search.files, &parameters.source_lists, search.schema)?
+            }
+            Side::Table => self.versions.load_fragments(parameters.version)?,
         };
-        for (fragments, rows) in [
-            (&self.stored, &selection.stored_rows),
-            (&self.parameters.source, &selection.source_rows),
+        Ok(cell.get_or_init(|| fragments))
+    }
+
+    fn scan_side(
+        &self,
+        side: Side,
+        partition: &KeyPartition,
+        visit: &mut dyn FnMut(RowBatch) -> Result<()>,
+    ) -> Result<()> {
+        let (files, ranges) = (&self.parameters.partition_files, &partition.ranges);
+        scan_partition(
+            self.search.files,
+            &files[side as usize],
+            &ranges[side as usize],
+            visit,
+        )
+    }
+
+    fn find_rows(
+        &self,
+        side: Side,
+        resolved_keys: &ResolvedKeys,
+        keys: &[Key],
+        held_bytes: u64,
+    ) -> Result<KeyRows> {
+        match resolved_keys {
+            ResolvedKeys::Partition(partition) => {
+                (self.search).collect_rows(keys, held_bytes, &|visit| {
+                    self.scan_side(side, partition, visit)
+                })
+            }
+            ResolvedKeys::Selection(_) => {
+                (self.search).find_rows(keys, self.load_fragments(side)?, held_bytes)
+            }
+        }
+    }
+
+    fn collect_selected_keys(&self, selection: &KeySelection) -> Result<KeyList<'a>> {
+        let (search, mut list) = (&self.search, KeyList::new(self.search.files));
+        for (side, rows) in [
+            (Side::Table, &selection.stored_rows),
+            (Side::Source, &selection.source_rows),
         ] {
-            let slices = select_slices(fragments, rows);
+            if rows.0.is_empty() {
+                continue;
+            }
+            let slices = select_slices(self.load_fragments(side)?, rows);
             (search.reader).scan_rows(&slices, &[&search.schema.key], &mut |batch| {
                 let keys = read_keys(&batch)?;
-                add_keys(Vec::from_iter(
-                    (0..keys.row_count()).map(|it| keys.get_key(it)),
-                ))
+                list.add_keys((0..keys.row_count()).map(|it| keys.get_key(it)))
             })?;
         }
         visit_deletes(search.files, &selection.delete_files, &mut |deletes| {
-            add_keys(deletes.listed_keys)?;
-            add_keys(deletes.matched_keys)
+            list.add_keys(deletes.iterate_deleted_keys().cloned())
         })?;
-        keys.sort_unstable();
-        keys.dedup();
-        Ok(keys)
+        Ok(list)
     }
 
-    /// `keys` are distinct and ascending. The task already holds `held_bytes`.
-    fn resolve_keys(&mut self, keys: &[Key], held_bytes: u64) -> Result<()> {
-        let (search, parameters, rows) = (&self.search, self.parameters, &mut self.rows);
-        let source = search.find_rows(keys, &parameters.source, held_bytes)?;
-        let stored = search.find_rows(keys, &self.stored, held_bytes + source.size_bytes)?;
-        visit_deletes(search.files, &parameters.delete_files, &mut |deletes| {
-            for (deleted_keys, marked_rows) in [
-                (deletes.listed_keys, &mut rows.deletions.deleted),
-                (deletes.matched_keys, &mut rows.deletions.of_matched_keys),
-                (deletes.updated_keys, &mut rows.deletions.of_updated_keys),
-            ] {
-                let indexes = deleted_keys.iter().flat_map(|it| keys.binary_search(it));
-                for row in indexes.flat_map(|index| source.list_rows(index)) {
-                    marked_rows.insert(row.address);
-                }
-            }
-            Ok(())
+    /// Returns the keys of `partition` that may need a decision.
+    fn collect_partition_keys(&self, partition: &KeyPartition) -> Result<KeyList<'a>> {
+        let (files, parameters) = (self.search.files, self.parameters);
+        let (mut list, mut is_first_scan) = (KeyList::new(files), true);
+        // Scans the table's side for its written rows, and for those that exceed their key's in `batches`.
+        let mut compare_chunk = |batches: Vec<RowBatch>| {
+            let (greatest, values) = find_greatest_values(batches, &parameters.if_greater)?;
+            let finds_written_rows = std::mem::take(&mut is_first_scan);
+            self.scan_side(Side::Table, partition, &mut |batch| {
+                let keys = read_keys(&batch)?;
+                let compare = (values.as_ref())
+                    .map(|it| compare_order_values(it, &batch.columns[1]))
+                    .transpose()?;
+                let select_key = |(row, &address)| {
+                    let key = keys.get_key(row);
+                    let source = greatest.get(&key).zip(compare.as_ref());
+                    let is_selected = match parameters.written_rows.contains(address) {
+                        true => finds_written_rows,
+                        false => {
+                            source.is_some_and(|(&index, compare)| compare(index, row).is_lt())
+                        }
+                    };
+                    is_selected.then_some(key)
+                };
+                list.add_keys(batch.addresses.iter().enumerate().filter_map(select_key))
+            })
+        };
+        if partition.ranges[Side::Source as usize]
+            .iter()
+            .all(|it| it.is_empty())
+        {
+            compare_chunk(Vec::new())?;
+        } else {
+            let scan =
+                |visit: &mut dyn FnMut(_) -> _| self.scan_side(Side::Source, partition, visit);
+            scan_chunks(files, &scan, &mut compare_chunk)?;
+        }
+        let is_own =
+            |key: &&Key| compute_partition_index(key, partition.partition_count) == partition.index;
+        visit_deletes(files, &parameters.delete_files, &mut |deletes| {
+            list.add_keys(deletes.iterate_deleted_keys().filter(is_own).cloned())
         })?;
+        Ok(list)
+    }
+
+    /// Applies the round's deletes to `source`, which has the rows of `keys`, and returns the marks of each key.
+    fn apply_deletes(&mut self, keys: &[Key], source: &KeyRows) -> Result<Vec<KeyMarks>> {
+        let (mut marks, mut filters) = (vec![KeyMarks::default(); keys.len()], Vec::new());
+        let find_indexes =
+            |others: Vec<Key>| others.into_iter().flat_map(|it| keys.binary_search(&it));
+        let find_rows = |others| {
+            find_indexes(others)
+                .flat_map(|it| source.list_rows(it))
+                .map(|it| it.address)
+        };
+        let deleted = &mut self.rows.deletions.deleted;
+        visit_deletes(
+            self.search.files,
+            &self.parameters.delete_files,
+            &mut |deletes| {
+                find_rows(deletes.listed_keys).for_each(|address| deleted.insert(address));
+                find_indexes(deletes.matched_keys).for_each(|index| marks[index].is_matched = true);
+                find_indexes(deletes.updated_keys).for_each(|index| marks[index].is_updated = true);
+                for (text, filter_keys) in deletes.keyed_filters {
+                    let addresses = Vec::from_iter(find_rows(filter_keys));
+                    filters.extend((!addresses.is_empty()).then_some((text, addresses)));
+                }
+                Ok(())
+            },
+        )?;
+        for filters in filters.chunks(KEYED_FILTER_COUNT) {
+            let (texts, mut rows) = (
+                Vec::from_iter(filters.iter().map(|it| it.0.clone())),
+                RowSet::default(),
+            );
+            filters
+                .iter()
+                .flat_map(|it| &it.1)
+                .for_each(|&address| rows.insert(address));
+            let slices = select_slices(self.load_fragments(Side::Source)?, &rows);
+            let matches = match_filters(&texts, self.search.schema, &slices, self.search.reader)?;
+            self.rows.deletions.deleted.add_rows(matches);
+        }
+        Ok(marks)
+    }
+
+    /// `source` and `stored` have the rows of `keys`, which are distinct and ascending.
+    fn resolve_keys(&mut self, keys: &[Key], source: &KeyRows, stored: &KeyRows) -> Result<()> {
+        let marks = self.apply_deletes(keys, source)?;
+        let (parameters, rows) = (self.parameters, &mut self.rows);
         let compare_source = compare_order_values(&source.values, &source.values)?;
         let compare_stored = compare_order_values(&stored.values, &stored.values)?;
         let compare_sides = compare_order_values(&stored.values, &source.values)?;
@@ -176,11 +368,22 @@ impl KeyResolver<'_> {
         for (index, key) in keys.iter().enumerate() {
             let (source_rows, stored_rows) = (source.list_rows(index), stored.list_rows(index));
             let unchanged = find_greatest(stored_rows, |it| !is_written(it), &compare_stored);
-            // Once the table has lost all rows that the source reflects, a filter has deleted the key.
-            for row in source_rows.iter().filter(|_| unchanged.is_none()) {
-                let sets = [&parameters.deletions, &rows.deletions].map(|it| &it.of_matched_keys);
-                if contains_row(sets, row) {
-                    rows.deletions.deleted.insert(row.address);
+            let has_marked_row =
+                |marked: &RowSet| source_rows.iter().any(|it| marked.contains(it.address));
+            let is_matched =
+                marks[index].is_matched || has_marked_row(&parameters.deletions.of_matched_keys);
+            let is_updated =
+                marks[index].is_updated || has_marked_row(&parameters.deletions.of_updated_keys);
+            for row in source_rows {
+                // Once the table has lost all rows that the source reflects, a filter has deleted the key.
+                // It never regains one, so no later round needs the key's marks.
+                match unchanged {
+                    None if is_matched => rows.deletions.deleted.insert(row.address),
+                    Some(_) if is_matched => rows.deletions.of_matched_keys.insert(row.address),
+                    _ => {}
+                }
+                if unchanged.is_some() && is_updated {
+                    rows.deletions.of_updated_keys.insert(row.address);
                 }
             }
             let deleted = [&parameters.deletions.deleted, &rows.deletions.deleted];
@@ -188,9 +391,7 @@ impl KeyResolver<'_> {
                 is_written(row)
                     && unchanged.is_some_and(|it| compare_stored(row.value_index, it).is_le())
             };
-            let updated = [&parameters.deletions, &rows.deletions].map(|it| &it.of_updated_keys);
-            let is_partly_updated =
-                unchanged.is_some() && source_rows.iter().any(|it| contains_row(updated, it));
+            let is_partly_updated = unchanged.is_some() && is_updated && !source_rows.is_empty();
             let state = KeyState {
                 source: find_greatest(source_rows, |_| true, &compare_source),
                 live_source: find_greatest(
@@ -230,6 +431,33 @@ impl KeyResolver<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns for each key of `batches` the index of its greatest value, and the values if there are any.
+fn find_greatest_values(
+    batches: Vec<RowBatch>,
+    if_greater: &str,
+) -> Result<(HashMap<Key, usize>, Option<ArrayRef>)> {
+    if batches.is_empty() {
+        return Ok((HashMap::new(), None));
+    }
+    let values = concat_order_values(&batches, if_greater)?;
+    let mut greatest = HashMap::<Key, usize>::with_capacity(values.len());
+    let (compare, mut index) = (compare_order_values(&values, &values)?, 0);
+    for batch in batches {
+        let keys = read_keys(&batch)?;
+        for row in 0..batch.addresses.len() {
+            match greatest.entry(keys.get_key(row)) {
+                Entry::Vacant(entry) => drop(entry.insert(index)),
+                Entry::Occupied(mut entry) if compare(index, *entry.get()).is_gt() => {
+                    entry.insert(index);
+                }
+                Entry::Occupied(_) => {}
+            }
+            index += 1;
+        }
+    }
+    Ok((greatest, Some(values)))
 }
 
 fn contains_row(sets: [&RowSet; 2], row: &KeyRow) -> bool {

@@ -13,17 +13,18 @@ use stagedex_core::{
     Error, FileRef, FileSource, Fragment, FragmentSlice, Key, Result, TaskOutput, codec,
 };
 use stagedex_index::RowSource;
-use stagedex_scalar::{Filter, select_rows};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
     FragmentChange, Manifest, Operation, RowMove, WriteDetails, read_write_history,
 };
 use stagedex_writer::{
-    compare_order_values, find_invalid_order_value, find_order_column, parse_filter,
+    compare_order_values, find_invalid_order_value, find_order_column, list_possible_keys,
+    parse_filter,
 };
 
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::key_rows::{format_key, read_keys};
+use crate::source_filters::match_filters;
 use crate::table_versions::TableVersions;
 
 /// A task holds the keys of the rows that one version replaces or deletes.
@@ -60,6 +61,7 @@ pub(crate) fn run_history_task(table_versions: TableVersions<'_>) -> Result<Task
     };
     let first_new_id = LazyCell::new(read_first_new_id);
     let (mut written_fragments, mut row_moves) = (Vec::new(), Vec::new());
+    let mut compacted_ids = Vec::new();
     let mut previous = load_manifest(&versions[0].0)?;
     for (version, details) in &versions[1..] {
         let manifest = load_manifest(version)?;
@@ -71,6 +73,7 @@ pub(crate) fn run_history_task(table_versions: TableVersions<'_>) -> Result<Task
         match version.operation {
             _ if manifest.row_version < version.id.number => {}
             Operation::Build | Operation::AutoIndex => {
+                compacted_ids.extend(&details.compacted_ids);
                 let first_id = first_new_id.clone()?;
                 let read = RowMove::read(&files.store, &previous, &manifest, details, first_id);
                 row_moves.push(files.wait_for_read(read)?.ok_or_else(|| {
@@ -95,6 +98,7 @@ pub(crate) fn run_history_task(table_versions: TableVersions<'_>) -> Result<Task
             next_fragment_id: previous.next_fragment_id,
             written_fragments,
             row_moves,
+            compacted_ids,
             has_filters: history.has_filters,
             key_counts: history.key_counts,
         }),
@@ -177,10 +181,17 @@ impl History<'_> {
             return Err(create_unraised_error(None));
         }
         let (mut listed_keys, mut filters) = (HashSet::new(), Vec::new());
+        let schema = &self.versions.lease.assignment.schema;
         for text in &details.delete_filters {
             match parse_filter(text, manifest)? {
                 (_, Some(keys)) => listed_keys.extend(keys),
-                (_, None) => filters.push(text.clone()),
+                (filter, None) => {
+                    match list_possible_keys(&filter, manifest) {
+                        Some(keys) => self.deletes.keyed_filters.push((text.clone(), keys)),
+                        None => self.deletes.filters.push(text.clone()),
+                    }
+                    filters.push(text.clone());
+                }
             }
         }
         let count_rows = |it: Option<&Arc<Fragment>>| it.map_or(0, |it| it.count_live_rows());
@@ -195,8 +206,10 @@ impl History<'_> {
         let memory = &self.versions.files.memory;
         memory.require_task_bytes(2 * MATCHED_ROW_BYTES * row_count)?;
         let slices = self.versions.list_removed_slices(changes)?;
-        // Without new rows, the version has only deleted.
-        let filtered_rows = (!added.is_empty()).then(|| self.match_filters(&filters, &slices));
+        // Without new rows, the version has only deleted. A group applies its filters before its other
+        // writes, so they have deleted all rows that they match.
+        let filtered_rows =
+            (!added.is_empty()).then(|| match_filters(&filters, schema, &slices, self.reader));
         let RemovedRows {
             mut matched_keys,
             values,
@@ -229,7 +242,6 @@ impl History<'_> {
         }
         self.deletes.listed_keys.extend(listed_keys);
         self.deletes.matched_keys.extend(matched_keys);
-        self.deletes.filters.extend(filters);
         // An upsert replaces all rows of its key, so it leaves no row of `since_version` beside its own.
         if operation != Operation::Upsert {
             self.deletes.updated_keys.extend(rows.into_keys());
@@ -239,22 +251,6 @@ impl History<'_> {
 
     fn list_columns(&self) -> [&str; 2] {
         [&self.versions.lease.assignment.schema.key, self.if_greater]
-    }
-
-    /// Returns the rows that a group's `filters` match in the fragments of `slices`. A group applies its
-    /// filters before its other writes, so they have deleted all of these that were live.
-    fn match_filters(&self, filters: &[String], slices: &[FragmentSlice]) -> Result<RowSet> {
-        let (schema, files) = (&self.versions.lease.assignment.schema, self.versions.files);
-        let mut fragments = Vec::from_iter(slices.iter().map(|it| it.fragment.clone()));
-        fragments.sort_by_key(|it| it.id);
-        fragments.dedup_by_key(|it| it.id);
-        let mut rows = RowSet::default();
-        for text in filters {
-            let filter = Filter::parse(text, schema)?;
-            let matches = select_rows(&filter, schema, &fragments, &[], files, self.reader)?;
-            rows.add_rows(RowSet(matches.into_fragments()));
-        }
-        Ok(rows)
     }
 
     /// Without `filtered_rows`, all rows of `slices` count as deleted by a filter.
@@ -296,7 +292,11 @@ impl History<'_> {
 
     fn count_pending_keys(&self) -> usize {
         let deletes = &self.deletes;
-        deletes.listed_keys.len() + deletes.matched_keys.len() + deletes.updated_keys.len()
+        let filtered_count: usize = deletes.keyed_filters.iter().map(|it| it.1.len()).sum();
+        deletes.listed_keys.len()
+            + deletes.matched_keys.len()
+            + deletes.updated_keys.len()
+            + filtered_count
     }
 
     fn write_deletes(&mut self) -> Result<()> {

@@ -167,6 +167,11 @@ impl Head {
             Change::Append(_) => return self.check_build_conflict(latest, base_version, &[]),
             Change::Replace(replacement) => {
                 replacement.check_conflict(latest)?;
+                // Its next catch-up follows the rows through a compaction.
+                let resolution = replacement.resolution.as_ref();
+                if resolution.is_some_and(|it| !latest.has_rows_of(it.evaluated_version)) {
+                    return Ok(());
+                }
                 return self.check_compaction_conflict(transaction, change);
             }
             Change::Compact(_, change) => change,

@@ -1,6 +1,8 @@
 //! Queries and verification.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
@@ -9,14 +11,17 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use stagedex_core::{Error, ErrorKind};
 use stagedex_search::{Consistency, OutputFormat, SharedProfile};
+use tokio_util::task::AbortOnDropHandle;
 use utoipa_axum::routes;
 
 use super::{NodeRouter, NodeState, QueryService};
 use crate::api::{QueryRequest, QueryResponse, VerifyRequest, VerifyResponse};
 use crate::http::{ApiResult, JsonBody, Path, ReservedRoom};
-use crate::transport::EncodedOutput;
+use crate::transport::{EncodedOutput, LeaderClient, LeaderRequest};
 
 const ARROW_MEDIA_TYPE: &str = "application/vnd.apache.arrow.stream";
+/// A query of a staged build that takes this long may be waiting for its refresh.
+const REFRESH_REQUEST_DELAY: Duration = Duration::from_millis(250);
 
 /// Whether the `Accept` header is the media type of Arrow streams.
 struct AcceptsArrow(bool);
@@ -34,6 +39,20 @@ pub(super) fn create_routes() -> NodeRouter {
     NodeRouter::new()
         .routes(routes!(query_table))
         .routes(routes!(verify_table))
+}
+
+/// Keeps asking the leader to resolve the latest writes for the staged build `build_id`.
+async fn request_refreshes(leader: Arc<LeaderClient>, table: String, build_id: String) {
+    let mut delay = REFRESH_REQUEST_DELAY;
+    loop {
+        tokio::time::sleep(delay).await;
+        let (table, build_id) = (table.clone(), build_id.clone());
+        // The query reports an invalid id, and ends at its own timeout.
+        _ = leader
+            .call::<()>(LeaderRequest::RefreshBuild { table, build_id })
+            .await;
+        delay *= 2;
+    }
 }
 
 /// Searches one version of a table. With `Accept: application/vnd.apache.arrow.stream`, the rows
@@ -62,6 +81,12 @@ async fn query_table(
     } else {
         (OutputFormat::Json, "application/json")
     };
+    let allows_lag =
+        request.consistency == Some(Consistency::Bounded) && request.min_version.is_none();
+    let _refreshes = (request.staged_build.as_ref().filter(|_| !allows_lag)).map(|build_id| {
+        let requests = request_refreshes(node.leader.clone(), table.clone(), build_id.clone());
+        AbortOnDropHandle::new(tokio::spawn(requests))
+    });
     let output = match &node.queries {
         QueryService::Local(engine) => {
             let query = engine.run_profiled_query(&table, request, format, profile);

@@ -100,6 +100,10 @@ pub(crate) enum LeaderRequest {
         build_id: String,
     },
     IndexRows(SegmentRequest),
+    RefreshBuild {
+        table: String,
+        build_id: String,
+    },
 }
 
 /// Nests a request with omitted fields, which the positional encoding of messages cannot express.
@@ -183,6 +187,9 @@ async fn run_request(leader: &Coordinator, peers: &Peers, request: LeaderRequest
         }
         LeaderRequest::PublishBuild { table, build_id } => {
             encode(&leader.publish_build(&table, &build_id).await?)
+        }
+        LeaderRequest::RefreshBuild { table, build_id } => {
+            encode(&leader.request_refresh(&table, &build_id)?)
         }
         LeaderRequest::GetTimeline { table, build_id } => {
             encode(&leader.get_timeline(&table, &build_id).await?)

@@ -106,6 +106,32 @@ fn upsert_commits_under_steady_appends_of_its_keys() {
 }
 
 #[test]
+fn slow_upsert_delays_writers_at_most_twice() {
+    run_scenario(SMALL, async |cluster| {
+        let build_id = submit_upsert(cluster, false).await;
+        let (store, slow_id) = (cluster.simulation.object_store(), build_id.clone());
+        let delay = Fault::Delay(Duration::from_secs(4));
+        let _rule = store.add_persistent_rule(delay, move |it| it.path().contains(&slow_id));
+        let mut long_waits = Vec::new();
+        let append = async {
+            loop {
+                let start_time = cluster.simulation.now();
+                append_rows(cluster, &[(7, 1)]).await;
+                let wait = cluster.simulation.now() - start_time;
+                long_waits.extend((wait > Duration::from_secs(2)).then_some(wait.as_secs()));
+                cluster.sleep(Duration::from_millis(1500)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = cluster.expect_state(&build_id, BuildState::Failed) => {}
+            () = append => {}
+        }
+        assert!(matches!(long_waits[..], [..=8, ..=16]), "{long_waits:?}");
+    });
+}
+
+#[test]
 fn upsert_compares_with_the_rows_of_the_version_before_its_commit() {
     run_scenario(SMALL, async |cluster| {
         append_rows(cluster, &[(1, 900), (2, 900), (3, 1), (4, 1)]).await;
