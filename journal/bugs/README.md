@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; that of L75 is a Rust test. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75 and H111 are Rust tests. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -260,7 +260,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
 | H70 | Vector queries with a rare filter time out on a cold node | Fixed | [1](h70-rare-filters-on-a-cold-node.md) |
 | H100 | One write makes its whole group commit alone | Open | |
-| H101 | A `replace` with `if_greater` never ends | Open | |
+| H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Open | |
 | H104 | The wait before a commit covers the wrong files | Open | |
@@ -272,7 +272,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H110 | A cancelled step leaves things behind | Open | |
 | H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
 | H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md) |
-| H113 | Writes fail or slow a large `replace` | Partly fixed | [1](../whole-key-resolution.md) |
+| H113 | Writes fail or slow a large `replace` | Fixed | [1](h113-replace-at-full-size.md) |
 | H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
 | H115 | Each commit costs a query node time for all files | Open | |
 | H116 | A new leader reads every version before cleanup | Open | |

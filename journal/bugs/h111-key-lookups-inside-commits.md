@@ -26,4 +26,21 @@ Ordered fragments then keep no lookup, so each key scans one. The leader hashed 
 
 **Cost.** `auto_index` also writes lookups for unordered appends that no write searches, and its merges of segments wait for that task. Until it has covered a bulk load, every write by key scans the load's keys, where only the first did. A build fails with `too_large` if no worker can hold 8 bytes for each row of one data file.
 
-**Still open.** In a table without `auto_index` or without an index, a write does a large merge of unordered keys itself (`test_write_does_no_large_merge_without_auto_index_or_an_index`). Unordered keys cost two reads for every 2^26 rows. A key of an ordered table reads the key column of one data file, which was 0.3 MB in that run.
+## The remaining work of a write
+
+The fleet's busy main thread did not reproduce: with 20,000 files, 12 shards, deletions in every file and four endpoints of 10 ms, the leader used a quarter of a core, all on its runtime's threads. That thread only accepts connections. The load script of that run also computed 110,000 vectors for each key, so it could not have sent much more than 10 mixed writes a second.
+
+| Work | Change |
+| --- | --- |
+| A key of an ordered table read and scanned the key column of its file: 880 kB for 110,000 rows. | A search reads 1,024 rows around the key's interpolated offset. If they do not enclose it, it scans the rest. Dense keys could do without any read, but `has_sorted_keys` allows repeats. |
+| A group planned over all files, and read up to 50 of them, for its merge. | A task does that beside the groups, and the next group uploads the result. A transaction of its own would be stale after every write. |
+| Without `auto_index` or an index, a write merged any number of keys. | `auto_index` does it for every table, through an update of no index. A table that it would not otherwise change gets that version only after a write by key. |
+| The leader planned large merges at every change of the head. | At most once a second. |
+| Each test of a file's key range copied the keys. | It compares them in place. |
+| `id = K AND updated_at <= 5` read the whole column or its index, and so committed alone and delayed the groups. | It reads the rows of its keys, together with those of its group. |
+
+**Tests.** `key_of_a_sorted_fragment_costs_few_blocks_of_its_key_column`, `deletes_find_exactly_the_rows_of_their_keys_in_sorted_fragments`, `group_commits_only_a_key_lookup_that_was_merged_before_it`, `test_write_does_no_large_merge_without_auto_index_or_an_index`, `filter_that_lists_keys_reads_only_their_rows`, `concurrent_filters_delete_only_the_matching_rows_of_their_own_keys`.
+
+**Cost.** A key whose file has uneven gaps takes a second round of reads. Until a merge has been committed, a write scans the keys that it would have merged.
+
+**Still open.** Unordered keys cost two reads for every 2^26 rows (`known_issue_unordered_key_has_few_lookups_at_any_size`), which at 2 billion rows is 2 MB a key by arithmetic. Lookups that are partitioned by hash would fix it, but a file of the manifest belongs to a fragment, and each fragment would have to list all 30. That needs a new format. A write that commits alone still merges up to 250,000 keys, and sorted text keys scan one file.
