@@ -82,6 +82,12 @@ pub trait IndexType: Send + Sync {
         FileAccess::Ranges
     }
 
+    /// Whether an announced `segment` certainly has all of its files. An unfinished one has no
+    /// metadata, and no file of its last task.
+    fn is_segment_finished(&self, segment: &Segment) -> bool {
+        !segment.metadata.is_empty()
+    }
+
     /// Reads and opens a resident or replicated file. Returns the object, which is cached under
     /// [`crate::get_file_key`], and the number of bytes that it holds.
     fn open_file(&self, file: &FileRef, _files: &dyn FileSource) -> Result<(SharedObject, u64)> {

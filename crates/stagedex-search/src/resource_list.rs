@@ -64,7 +64,7 @@ pub(crate) fn list_resources(
 }
 
 /// Visits all that a warm query of the shard needs. With `is_partial`, segments may be unfinished, and
-/// it visits only what single files need.
+/// it visits only what single files and finished segments need.
 pub fn visit_resource_groups(
     snapshot: &Snapshot,
     shard_index: u32,
@@ -100,12 +100,10 @@ pub fn visit_resource_groups(
     };
     for (position, index) in indexes.iter().enumerate() {
         list.visit_index_files(position, &index.spec.kind, visit);
-        if !is_partial {
-            visit(None, &mut || {
-                list.add_index_structures(position, index);
-                std::mem::take(&mut list.resources)
-            });
-        }
+        visit(None, &mut || {
+            list.add_index_structures(position, index, is_partial);
+            std::mem::take(&mut list.resources)
+        });
     }
     for block in list.view.filter_scope.get_blocks().blocks() {
         list.visit_block(block, is_partial, visit);
@@ -197,14 +195,19 @@ impl<'a> ResourceList<'a> {
         });
     }
 
-    fn add_index_structures(&mut self, position: usize, index: &Index) {
+    fn add_index_structures(&mut self, position: usize, index: &Index, is_partial: bool) {
         let (kind, schema) = (&index.spec.kind, self.snapshot.schema());
         let segments = &self.view.indexes[position].segments;
         if matches!(kind, IndexKind::Scalar { .. }) {
             return;
         }
-        for segment in segments {
-            self.add_filter_structures(kind, segment);
+        for view in segments {
+            if !is_partial || get_index_type(kind).is_segment_finished(&view.segment) {
+                self.add_filter_structures(kind, view);
+            }
+        }
+        if is_partial {
+            return;
         }
         if omits_deleted_rows(kind) {
             self.add_deleted_terms(position, index);

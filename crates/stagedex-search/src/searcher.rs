@@ -27,7 +27,8 @@ impl Searcher {
     }
 
     /// Returns all that a warm query of the shard needs, in the order in which to start loading it.
-    /// With `is_partial`, segments may be unfinished, and it lists only what single files need.
+    /// With `is_partial`, segments may be unfinished, and it lists only what single files and
+    /// finished segments need.
     pub fn list_resources(
         &self,
         snapshot: &Snapshot,

@@ -78,6 +78,10 @@ impl IndexType for TextIndex {
         }
     }
 
+    fn is_segment_finished(&self, segment: &Segment) -> bool {
+        segment.files.last().map(FileKind::from_file) == Some(FileKind::FrequencyTable)
+    }
+
     fn open_file(&self, file: &FileRef, files: &dyn FileSource) -> Result<(SharedObject, u64)> {
         if FileKind::from_file(file) == FileKind::FrequencyTable {
             let table = load_frequency_table(file, files)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use serde_json::json;
-use stagedex_core::{DerivedFile, ErrorKind, Metric};
+use stagedex_core::{DerivedFile, ErrorKind, IndexKind, Metric};
 use stagedex_index::{KEY_LOOKUP_ENCODING, encode_key_lookup};
 use stagedex_rows::{FragmentCache, RowReader};
 use stagedex_search::{ResourceKind, Snapshot};
@@ -149,11 +149,45 @@ fn unfinished_segments_list_a_subset_and_a_rebuild_replaces_only_index_resources
     {
         let segment = Arc::make_mut(&mut entry.segment);
         segment.files.drain(..segment.files.len() / 2);
+        segment.files.pop();
         segment.metadata.clear();
     }
     let partial_ids = list_ids(&node, &fixture.table.create_snapshot(), true).remove(0);
     assert!(partial_ids.is_subset(&rebuilt_ids));
     assert!(!partial_ids.is_subset(&list_ids(&node, &node.snapshot, false)[0]));
+}
+
+/// A build's announcement is partial until its last task, and again in each round of catching up.
+#[test]
+fn partial_view_lists_the_filter_codes_of_finished_segments() {
+    let mut fixture = Fixture::new();
+    fixture.append_rows(&generate_rows(0..33_000), 11_000);
+    fixture
+        .table
+        .build_indexes(&create_all_specs(Metric::L2), 1);
+    let node = TestNode::create_cold(&fixture.table, 0);
+    let list_codes = |fixture: &Fixture, is_partial| {
+        let snapshot = fixture.table.create_snapshot();
+        let mut resources = node.searcher.list_resources(&snapshot, 0, is_partial);
+        resources.retain(|it| it.is_derived() && it.kind == ResourceKind::Index);
+        BTreeSet::from_iter(resources.iter().map(|it| it.id))
+    };
+    let all_codes = list_codes(&fixture, false);
+    assert_eq!(list_codes(&fixture, true), all_codes);
+    let mut counts = vec![all_codes.len()];
+    for position in 0..fixture.table.manifest.indexes.len() {
+        let index = &mut fixture.table.manifest.indexes[position];
+        if !matches!(index.spec.kind, IndexKind::Scalar { .. }) {
+            let segment = Arc::make_mut(&mut index.segments[0].segment);
+            segment.files.pop();
+            segment.metadata.clear();
+            let codes = list_codes(&fixture, true);
+            assert!(codes.is_subset(&all_codes));
+            counts.push(codes.len());
+        }
+    }
+    assert_eq!(counts, [all_codes.len(), all_codes.len() / 2, 0]);
+    assert!(!all_codes.is_empty());
 }
 
 #[test]
