@@ -96,7 +96,7 @@ pub trait IndexType: Send + Sync {
     }
 
     /// Passes the address of the row at each position of `segment.files[file_index]` to `visit`, in
-    /// order, and loads the file for that. These are the positions of a [`crate::Prefilter`]. A row may
+    /// order, and may load the file for that. These are the positions of a [`crate::Prefilter`]. A row may
     /// have several, and a position without a row has the address `RowAddress(u64::MAX)`.
     fn visit_addresses(
         &self,

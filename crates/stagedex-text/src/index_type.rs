@@ -9,8 +9,8 @@ use stagedex_core::{
 use stagedex_index::{FileAccess, IndexType, SearchContext, SharedObject, TaskContext};
 
 use crate::build;
-use crate::format::loading::{load_frequency_table, load_part};
-use crate::format::part::{FileKind, PositionsLocation, create_postings_error};
+use crate::format::loading::{load_frequency_table, load_part, read_addresses};
+use crate::format::part::{FileKind, PositionsLocation, TextPart, create_postings_error};
 use crate::format::positions::PositionBytes;
 use crate::format::verification::verify_part;
 
@@ -100,12 +100,13 @@ impl IndexType for TextIndex {
         visit: &mut dyn FnMut(&[RowAddress]),
     ) -> Result<()> {
         let file = &segment.files[file_index];
-        if let FileAccess::Resident { .. } = self.get_file_access(file) {
-            let part: Arc<crate::format::part::TextPart> = context.get_open_file(self, file)?;
-            let documents = 0..part.header.document_count;
-            visit(&Vec::from_iter(
-                documents.map(|document| part.get_address(document)),
-            ));
+        let kind = FileKind::from_file(file);
+        if kind == FileKind::Part && context.find_open_file::<TextPart>(file).is_none() {
+            // The part may have no room in memory, and its rows are a small fraction of it.
+            visit(&read_addresses(file, context.files())?);
+        } else if kind.is_part() {
+            let part: Arc<TextPart> = context.get_open_file(self, file)?;
+            visit(&part.header.list_addresses(&part.rows));
         }
         Ok(())
     }

@@ -170,6 +170,18 @@ impl PartHeader {
         start..start + PADDING_BYTES as u64
     }
 
+    /// Returns a valid row even if `rows`, the content of that section, is invalid.
+    #[inline(always)]
+    fn unpack_row(&self, rows: &[u8], document: u32) -> u32 {
+        unpack_value(rows, self.get_row_width(), document).min(self.document_count - 1)
+    }
+
+    /// Returns the address of each document. `rows` is the content of that section.
+    pub fn list_addresses(&self, rows: &[u8]) -> Vec<RowAddress> {
+        let get_address = |document| self.addresses.get_address(self.unpack_row(rows, document));
+        (0..self.document_count).map(get_address).collect()
+    }
+
     pub fn decode_row(&self, document: u32, bytes: &[u8]) -> u32 {
         let width = u32::from(self.get_row_width());
         let row = read_bits(bytes, (document % 8 * width % 8) as usize) & create_mask(width);
@@ -237,8 +249,7 @@ impl TextPart {
     /// Returns a valid row even if the file's content is invalid.
     #[inline(always)]
     pub fn get_row(&self, document: u32) -> u32 {
-        unpack_value(&self.rows, self.header.get_row_width(), document)
-            .min(self.header.document_count - 1)
+        self.header.unpack_row(&self.rows, document)
     }
 
     #[inline(always)]
