@@ -92,7 +92,7 @@ An idle query took 380 ms of CPU on its 88 shards, or 4.3 ms a shard, the nodes'
 | **With one replica, one stalled cache disk stops the tier** (H127) | From 13 s on, one node's disk served 130 to 400 reads a second where 900 were needed, with 60 to 80 pending. Its cores were idle, and the store had the same bytes. Its queue refused 30 to 80% of all queries. The disks of over 20 nodes stalled at some time, and five nodes were the last to answer in about 80% of the slow queries. |
 | **Two full nodes were given each other's shard** (H126) | Each was its shard's only owner. One fell from 36 GB loaded to 3, and the other to 20. That one then loaded nothing for 110 s, while it served its shard from the store at 136 MB/s. Their memory peaked at 14,584 and 15,224 MiB, above the limit. |
 | Appends wait for the tier | The 30 appends of 500,000 rows waited a median of 20 s for their commit, and up to 162 s. |
-| The tier loads a racing build's files (H128) | While the first build waited, the second ran 1,756 attempts, and nodes had up to 2.5 GB announced. |
+| [Filter codes follow the last task, twice](bugs/h128-filter-codes-after-the-last-task.md) (H128) | The median node needed 30 s for most of them, and many 60 s or more, after the build's own tasks and again after the last catch-up. Meanwhile it received about 100 MB/s. The racing build ran 1,756 attempts, but announced nothing. |
 | The slowest store sets the time of a build | In the first build, the hosts of three stores took 45% of their cores, and they sent 19 to 27 MB/s. `shuffle` had 90% at 363 s and its last task at 483; that task waited 184 s for reads. Its 532 backup attempts were all cancelled, and read the same stores. In the rebuild the same stage ended at 290 s. |
 | `train` is serial before `shuffle` | It ended at 58 s, and its tasks spent 82% of their time on store reads. Text tasks fill the workers meanwhile. |
 | Computation and transfers, as at an eighth | 30 core-microseconds and 2,547 bytes a row. Up to the 90% of `shuffle`, workers computed for 47% of the time, and spent 21% in the kernel and the network. |
