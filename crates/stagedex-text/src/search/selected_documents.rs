@@ -18,10 +18,29 @@ const FIRST_BATCH_LENGTH: usize = 16;
 /// Cancellation is checked once for this many lists.
 const CHECK_INTERVAL: u64 = 256;
 
+/// Looking a candidate up in a list costs as much as decoding and testing this many of its postings.
+const LOOKUP_POSTING_COUNT: usize = 4;
+
+/// Thousands of lists are tested against it, so even a sparse set has a bitmap.
+struct Candidates {
+    bitmap: DocumentSet,
+    /// Set if they are sparse.
+    list: Option<Vec<u32>>,
+}
+
+impl From<MatchSet> for Candidates {
+    fn from(matches: MatchSet) -> Self {
+        Self {
+            list: matches.as_list().map(<[u32]>::to_vec),
+            bitmap: matches.into_bitmap(),
+        }
+    }
+}
+
 pub struct SelectedDocuments<'a> {
     pub part: &'a OpenPart<'a>,
     /// Has all selected documents. `None` stands for all of the part.
-    candidates: Option<MatchSet>,
+    candidates: Option<Candidates>,
     /// The tests of the filter after which testing each of `candidates` once costs less. It is `None` once
     /// they have all passed it.
     remaining_test_count: Option<usize>,
@@ -50,7 +69,7 @@ impl<'a> SelectedDocuments<'a> {
         let count = (candidates.as_ref()).map_or(document_count, MatchSet::count_documents);
         (count > 0).then(|| Self {
             part,
-            candidates,
+            candidates: candidates.map(Candidates::from),
             remaining_test_count: Some(count as usize),
             packed_rows: None,
             list_count: 0,
@@ -70,8 +89,10 @@ impl<'a> SelectedDocuments<'a> {
         }
         let (mut documents, mut count) = (std::mem::take(&mut self.documents), 0);
         let document_count = self.part.header.document_count;
-        let candidates = self.candidates.as_ref().and_then(MatchSet::as_list);
-        if let Some(candidates) = candidates.filter(|it| it.len() < list.length() as usize) {
+        let candidates = self.candidates.as_ref().and_then(|it| it.list.as_deref());
+        if let Some(candidates) =
+            candidates.filter(|it| it.len() * LOOKUP_POSTING_COUNT < list.length() as usize)
+        {
             documents.clear();
             if !candidates.is_empty() {
                 let indexes = reserve_values(&mut self.buffers.0, candidates.len());
@@ -97,7 +118,7 @@ impl<'a> SelectedDocuments<'a> {
                 documents.clear();
                 documents.extend(decoded.filter(|&&it| it < document_count));
                 if let Some(candidates) = &self.candidates {
-                    candidates.retain_positions(&mut documents);
+                    candidates.bitmap.retain_positions(&mut documents);
                 }
                 count += self.count_passing(&documents, max_count - count)?;
                 if count >= max_count {
@@ -132,12 +153,13 @@ impl<'a> SelectedDocuments<'a> {
         for window in split_windows(document_count, document_count) {
             let mut documents = Vec::from_iter(window);
             if let Some(candidates) = &self.candidates {
-                candidates.retain_positions(&mut documents);
+                candidates.bitmap.retain_positions(&mut documents);
             }
             let results = documents.iter().zip(self.test_filter(&documents)?);
             selected.insert_documents(results.filter_map(|(&it, passes)| passes.then_some(it)));
         }
-        (self.candidates, self.remaining_test_count) = (Some(selected.into()), None);
+        self.candidates = Some(MatchSet::from(selected).into());
+        self.remaining_test_count = None;
         Ok(())
     }
 
