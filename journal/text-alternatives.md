@@ -34,6 +34,8 @@ Milliseconds of search on 2 million generated rows, in two alternate runs withou
 
 | Before; now | 1 letter | 2 letters | 3 letters |
 | --- | --- | --- | --- |
-| After a word, under `and` | 9.5, 8.5; 26, 24 | 5.8, 4.8; 14, 13 | 3.4, 3.3; 7.6, 6.9 |
-| A filter by category | 26, 24; 31, 30 | 7.5, 6.1; 9.0, 8.6 | |
-| A range of 100 keys | 5.3, 4.2; 18, 20 | 1.8, 1.6; 5.3, 6.3 | |
+| After a word, under `and` | 10, 9.7; 17, 21 | 7.2, 5.8; 8.9, 8.5 | 4.4, 3.9; 5.6, 4.6 |
+| A filter by category | 28, 24; 25, 25 | 7.4, 7.3; 7.4, 8.2 | |
+| A range of 100 keys | 5.5, 6.5; 13, 14 | 2.4, 2.5; 5.3, 4.4 | |
+
+At first a sparse selection was only a list, with a binary search for each posting. The first column then had 26 and 24, 31 and 30, and 18 and 20.

@@ -46,7 +46,18 @@ The first query of a part computes its blocks: 10, 50, 30 and 120 ms for the fir
 
 We had expected the filter to be slow because of its tests. It was the windows: one of 3 million documents listed them all before any was scored.
 
-Queries of the generated text, on 2 million rows, show no cost beyond the noise. In microseconds of search, in two alternate runs without LTO: 2 or 3 words took 396 and 405 before, and 463 and 416 after; 7 words 851 and 928, and 1,162 and 1,035. The new functions were 0.03% of the latter's profile.
+The sets still take time for each 64 rows. On 60 million rows with shuffled keys, in one series, the word took 30 ms (240 at first), the two words 89, the filter 79, `offset` 990 took 181, and the rare `and` 2.
+By extrapolation, the word takes about 90 ms on a shard of 180 million.
+
+Ordinary queries on 2 million generated rows ran alternately, without LTO. These are microseconds of search.
+
+| | Before | Now |
+| --- | --- | --- |
+| 2 or 3 words | 396, 405, 461, 437 | 463, 416, 423, 379 |
+| 7 words, 1,000 queries | 851, 928, 904, 985 | 1,162, 1,035, 957, 1,283 |
+| 7 words, 3,000 queries | 1,144, 1,259 | 1,202, 1,308 |
+
+So 7 words were slower in every pair, by 4 to 5% in the longer runs. The functions for ties were 0.03% of that profile, and the cause was not found.
 
 ## A rare `and`
 
@@ -55,7 +66,7 @@ Matches of at most 1 in 256 documents are now a list, which provides the candida
 
 ## What remains
 
-- **Parts that are not loaded** score every tie. The search in key order would need several sequential reads for each part.
+- **Parts that are not loaded** score every tie. The search in key order would need several sequential reads for each part. With a cache too small for the 60 million rows, one of these queries exceeded 100 s.
 - **Several text indexes** in one query list every row that reaches its share of the sum.
 - **A boost that differs among tied rows** takes about 40 ns for each, unless `limit` rows have the greatest possible factor. No index has the greatest value of a block.
 - A phrase with a repeated word, such as `very very`, has no class if its rows have that word more often than the phrase.

@@ -16,4 +16,4 @@ Under `or`, such a term still scores for both words.
 **Tests.** `test_ranking_rules.py`, and the oracle of the differential test, which tries every assignment. `short_prefixes_match_the_oracle` covers the completions.
 
 **Cost.** Under `and`, `tv television` needs two tokens even if the words are synonyms. An `and` query whose words share an alternative reads those words' lists twice.
-A prefix with 50 completions takes a further round trip under a filter or `and`, and then up to 4 times the CPU time.
+A prefix with 50 completions takes a further round trip under a filter or `and`, and then up to about twice the CPU time.
