@@ -1,14 +1,16 @@
 //! Listings, metadata and the store's clock.
 
+mod range;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta};
 use stagedex_core::{Error, Result};
 
+use self::range::ListingRange;
 use crate::retry::{Failure, LARGE_REQUEST_TIMEOUT, SMALL_REQUEST_TIMEOUT};
 use crate::store::{Location, RESERVED_DIRECTORY};
 use crate::{ObjectVersion, Store};
@@ -24,14 +26,29 @@ pub struct ObjectInfo {
     pub modified_time: Duration,
 }
 
-/// The ETags of the objects below one directory, by path.
-pub struct VersionListing(BTreeMap<String, String>);
+/// The ETags of the objects in a range of paths.
+pub struct VersionListing {
+    etags: BTreeMap<String, String>,
+    is_ordered: bool,
+}
 
 impl VersionListing {
+    /// Returns the paths at which to split the range, so that each part takes one request, with room
+    /// to grow. A store that lists in no order would send all pages for each part, so it gets none.
+    pub fn list_split_paths(&self) -> Vec<String> {
+        if !self.is_ordered || self.etags.len() <= KEYS_PER_REQUEST * 95 / 100 {
+            return Vec::new();
+        }
+        let part_count = self.etags.len().div_ceil(KEYS_PER_REQUEST * 85 / 100);
+        let part_length = self.etags.len().div_ceil(part_count);
+        let last_paths = self.etags.keys().skip(part_length - 1).step_by(part_length);
+        last_paths.take(part_count - 1).cloned().collect()
+    }
+
     /// Whether the object at `path` had `version` at some time during the listing.
     pub fn has_version(&self, path: &str, version: &ObjectVersion) -> bool {
         // Azure quotes an ETag in a header, but not in a listing.
-        let etags = self.0.get(path).zip(version.etag.as_ref());
+        let etags = self.etags.get(path).zip(version.etag.as_ref());
         etags.is_some_and(|(listed, known)| listed.trim_matches('"') == known.trim_matches('"'))
     }
 }
@@ -49,36 +66,37 @@ impl Store {
     ///
     /// A listing is not a snapshot: it may or may not show what changes while it runs.
     pub async fn list(&self, directory: &str) -> Result<Vec<ObjectInfo>> {
-        let endpoint_indexes = 0..self.shared.endpoints.len();
-        let listings = try_join_all(endpoint_indexes.map(|index| self.list_on(index, directory)));
-        let mut objects: Vec<_> = listings.await?.into_iter().flatten().collect();
-        objects.retain(|object| !is_reserved(&object.path));
-        objects.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        Ok(objects)
+        self.list_selected(directory, &[], &|path| !is_reserved(path))
+            .await
     }
 
-    /// Lists the versions of the objects below `directory`. One request replaces the conditional
-    /// reads of up to 1,000 records.
-    pub async fn list_versions(&self, directory: &str) -> Result<VersionListing> {
-        let endpoint_indexes = 0..self.shared.endpoints.len();
-        let listings = endpoint_indexes.map(|index| self.list_versions_on(index, directory));
-        let listings = try_join_all(listings).await?;
-        Ok(VersionListing(listings.into_iter().flatten().collect()))
-    }
-
-    /// Omits the objects that reads would look for on another endpoint.
-    async fn list_versions_on(
+    /// Lists the versions of the objects below `directory` whose paths follow `offset`, up to and
+    /// including `last_path`, and that reads look for on the endpoint `endpoint_index`. One request
+    /// replaces the conditional reads of up to 1,000 records.
+    pub async fn list_versions(
         &self,
-        endpoint_index: usize,
         directory: &str,
-    ) -> Result<Vec<(String, String)>> {
+        endpoint_index: usize,
+        offset: Option<&str>,
+        last_path: Option<&str>,
+    ) -> Result<VersionListing> {
         let select = |metadata: &ObjectMeta| {
             let path = self.strip_prefix(&metadata.location);
             let etag = metadata.e_tag.clone().filter(|etag| !etag.is_empty())?;
             (self.select_endpoint(path) == endpoint_index).then(|| (path.to_owned(), etag))
         };
-        self.select_objects(endpoint_index, directory, usize::MAX, &select)
-            .await
+        let range = ListingRange {
+            endpoint_index,
+            offset,
+            last_path,
+        };
+        let etags = self
+            .select_range(directory, range, usize::MAX, &select)
+            .await?;
+        Ok(VersionListing {
+            is_ordered: etags.is_sorted(),
+            etags: etags.into_iter().collect(),
+        })
     }
 
     /// Returns the name of each directory directly below `directory`, in order.
@@ -165,29 +183,12 @@ impl Store {
         max_count: usize,
         select: &(dyn Fn(&ObjectMeta) -> Option<T> + Sync),
     ) -> Result<Vec<T>> {
-        let key = &self.parse_key(directory)?;
-        let offset = &offset.map(|offset| self.parse_key(offset)).transpose()?;
-        let client = &self.shared.endpoints[endpoint_index].listing_client;
-        let attempt = |timeout| async move {
-            let mut objects = Vec::new();
-            let listing = match offset {
-                Some(offset) => client.list_with_offset(Some(key), offset),
-                None => client.list(Some(key)),
-            };
-            let mut pages = listing.try_ready_chunks(KEYS_PER_REQUEST);
-            while objects.len() <= max_count {
-                let next_page = async { pages.try_next().await.map_err(|error| error.1) };
-                let Some(page) = self.await_response(timeout, next_page).await? else {
-                    break;
-                };
-                objects.extend(page.iter().filter_map(select));
-            }
-            let page_count = objects.len().div_ceil(KEYS_PER_REQUEST).max(1);
-            self.counters.list_count.add(page_count);
-            Ok(objects)
+        let range = ListingRange {
+            endpoint_index,
+            offset,
+            last_path: None,
         };
-        let objects = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
-        objects.map_err(|failure| failure.into_error("list", directory))
+        self.select_range(directory, range, max_count, select).await
     }
 
     async fn get_object_info_at(&self, location: &Location<'_>) -> Result<Option<ObjectInfo>> {

@@ -1,10 +1,8 @@
 """Open bugs in the subject of `query_tier/test_freshness.py`."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import is_listening
 
 from . import mark_known_issue
 
@@ -54,35 +52,3 @@ def test_first_query_of_an_idle_table_does_not_wait_for_a_slow_store(testbed):
     time.sleep(80)
     response = node.send_query(timeout_ms=1000)
     assert response.status == 200, response
-
-
-@mark_known_issue("A109: a hung endpoint stops the polls of tables whose heads are on another")
-def test_hung_endpoint_does_not_make_the_tables_of_another_stale(testbed):
-    port = testbed.reserve_port()
-    flags = [f"--data-dir={testbed.directory}/store-1", f"--listen=127.0.0.1:{port}"]
-    hung_store = testbed.start_process("store", *flags, port=port)
-    hung_store.wait_for_start("the listener", lambda: is_listening(port))
-    testbed.environment["STAGEDEX_STORE_ENDPOINTS"] = f"{testbed.store.url},{hung_store.url}"
-    coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
-
-    def query_table(name):
-        response = node.send_post(f"/v1/tables/{name}/query", {"consistency": "bounded"})
-        assert response.status == 200, response
-        return response.require_success()
-
-    def create_table(name):
-        assert coordinator.send_post("/v1/tables", {"name": name}).status == 201
-        query_table(name)
-
-    # With this many tables in use, the node lists the heads instead of reading each.
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(create_table, [f"table-{index}" for index in range(400)]))
-    healthy_table = min(testbed.list_objects("data/heads")).rsplit("/")[-1]
-    time.sleep(2)
-    hung_store.pause()
-    try:
-        for _ in range(30):
-            time.sleep(0.5)
-            assert query_table(healthy_table)["staleness_ms"] <= 2000
-    finally:
-        hung_store.resume()

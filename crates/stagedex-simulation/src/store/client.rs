@@ -21,6 +21,9 @@ use parking_lot::Mutex;
 use super::{Fault, Object, Operation, Request, Rule, SimulatedStore};
 use crate::Node;
 
+/// As on S3.
+const KEYS_PER_RESPONSE: usize = 1000;
+
 #[derive(Clone)]
 pub(crate) struct StoreClient {
     node: Node,
@@ -84,13 +87,45 @@ impl StoreClient {
         }
     }
 
-    async fn list_objects(self, prefix: Option<Path>) -> Result<Vec<ObjectMeta>> {
+    /// Sends one request for each [`KEYS_PER_RESPONSE`] objects, once the earlier ones are consumed.
+    fn stream_objects(
+        &self,
+        prefix: Option<Path>,
+        offset: Option<Path>,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let client = self.clone();
+        let responses = stream::try_unfold(Some(offset), move |offset| {
+            let (client, prefix) = (client.clone(), prefix.clone());
+            async move {
+                let Some(offset) = offset else {
+                    return Result::<_>::Ok(None);
+                };
+                let objects = client
+                    .list_objects(prefix, offset, KEYS_PER_RESPONSE)
+                    .await?;
+                let last = objects.get(KEYS_PER_RESPONSE - 1);
+                let next_offset = last.map(|object| Some(object.location.clone()));
+                Ok(Some((stream::iter(objects).map(Ok), next_offset)))
+            }
+        });
+        responses.try_flatten().boxed()
+    }
+
+    async fn list_objects(
+        self,
+        prefix: Option<Path>,
+        offset: Option<Path>,
+        max_count: usize,
+    ) -> Result<Vec<ObjectMeta>> {
         let prefix = match prefix.unwrap_or_default().as_ref() {
             "" => String::new(),
             directory => format!("{directory}/"),
         };
         let (store, paths) = (self.get_store(), vec![prefix.clone()]);
-        let apply = async move { Ok(store.apply_list(&prefix).await) };
+        let apply = async move {
+            let offset = offset.as_ref().map(Path::as_ref);
+            Ok(store.apply_list(&prefix, offset, max_count).await)
+        };
         self.send(Operation::List, paths, Bytes::new(), apply).await
     }
 
@@ -258,14 +293,22 @@ impl ObjectStore for StoreClient {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        flatten_response(self.clone().list_objects(prefix.cloned()))
+        self.stream_objects(prefix.cloned(), None)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.stream_objects(prefix.cloned(), Some(offset.clone()))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let depth = prefix.map_or(0, |prefix| prefix.parts().count()) + 1;
         let (objects, nested): (Vec<_>, Vec<_>) = self
             .clone()
-            .list_objects(prefix.cloned())
+            .list_objects(prefix.cloned(), None, usize::MAX)
             .await?
             .into_iter()
             .partition(|object| object.location.parts().count() == depth);

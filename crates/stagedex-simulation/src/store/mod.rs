@@ -288,6 +288,7 @@ impl SimulatedStore {
     }
 
     fn list_page(&self, prefix: &str, after: Option<&str>, page_size: usize) -> Vec<ObjectMeta> {
+        let after = after.filter(|after| *after >= prefix);
         let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let state = self.state.lock();
         (state.objects.range::<str, _>((start, Bound::Unbounded)))
@@ -297,17 +298,24 @@ impl SimulatedStore {
             .collect()
     }
 
-    /// Lists page by page, with a delay between pages during which objects may change.
-    async fn apply_list(&self, prefix: &str) -> Vec<ObjectMeta> {
+    /// Lists at most `max_count` objects after `offset` page by page, with a delay between pages during
+    /// which objects may change.
+    async fn apply_list(
+        &self,
+        prefix: &str,
+        offset: Option<&str>,
+        max_count: usize,
+    ) -> Vec<ObjectMeta> {
         let mut objects: Vec<ObjectMeta> = Vec::new();
         let mut page_size = self.state.lock().faults.list_page_size.max(1);
         loop {
             let after = objects.last().map(|object| object.location.as_ref());
-            let page = self.list_page(prefix, after, page_size);
-            let is_last = page.len() < page_size;
+            let page_length = page_size.min(max_count - objects.len());
+            let page = self.list_page(prefix, after.or(offset), page_length);
+            let is_last = page.len() < page_length || objects.len() + page.len() == max_count;
             objects.extend(page);
             if is_last {
-                if objects != self.list_page(prefix, None, usize::MAX) {
+                if objects != self.list_page(prefix, offset, max_count) {
                     self.executor.add_mark("listing is not a snapshot");
                 }
                 return objects;

@@ -1,8 +1,11 @@
 //! Lets the polls of many tables share one listing of the heads. See `journal/head-watcher.md`.
 //!
 //! A listing that begins after a poll, and shows the known version of a head, proves what a
-//! conditional read of that head would.
+//! conditional read of that head would. Each listing is of one **range** of the heads of one endpoint,
+//! which fits one page. So a poll waits for one request, and only for its own head's endpoint.
 
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,21 +30,31 @@ const MAX_HEDGE_COUNT: usize = 128;
 
 type Listing = Option<Arc<VersionListing>>;
 
+/// The paths that follow its key in [`HeadLister::ranges`], up to and including the next key.
+#[derive(Default)]
+struct HeadRange {
+    /// The listing that has not sent its request yet. It ends with the last poll that waits for it.
+    next_listing: Option<WeakShared<BoxFuture<'static, Listing>>>,
+}
+
+type Ranges = BTreeMap<String, HeadRange>;
+
 pub(super) struct HeadLister {
     store: Store,
     /// The tables that are in use.
     pub table_count: AtomicUsize,
-    /// The listing that has not sent its request yet. It ends with the last poll that waits for it.
-    next_listing: Mutex<Option<WeakShared<BoxFuture<'static, Listing>>>>,
+    /// By endpoint. The first range has an empty key.
+    ranges: Vec<Mutex<Ranges>>,
     hedge_slots: Semaphore,
 }
 
 impl HeadLister {
     pub fn new(store: Store) -> Self {
+        let create_ranges = |_| Mutex::new([(String::new(), HeadRange::default())].into());
         Self {
+            ranges: (0..store.count_endpoints()).map(create_ranges).collect(),
             store,
             table_count: AtomicUsize::new(0),
-            next_listing: Mutex::default(),
             hedge_slots: Semaphore::new(MAX_HEDGE_COUNT),
         }
     }
@@ -51,14 +64,15 @@ impl HeadLister {
         self.table_count.load(Relaxed) >= MIN_TABLE_COUNT
     }
 
-    /// Returns the result of `use_listing` for a listing that begins after this call, or that of
-    /// `read_head` if the listing fails or is late.
+    /// Returns the result of `use_listing` for a listing of `head_path` that begins after this call,
+    /// or that of `read_head` if the listing fails or is late.
     pub async fn run_poll<T, F: Future<Output = T>, G: Future<Output = T>>(
         self: &Arc<Self>,
+        head_path: &str,
         use_listing: impl FnOnce(Arc<VersionListing>) -> F,
         read_head: impl FnOnce() -> G,
     ) -> T {
-        let listing = self.join_listing();
+        let listing = self.join_listing(head_path);
         let environment = self.store.environment();
         if let Some(Some(listing)) = environment.timeout(HEDGE_DELAY, listing.clone()).await {
             return use_listing(listing).await;
@@ -75,20 +89,54 @@ impl HeadLister {
         }
     }
 
-    fn join_listing(self: &Arc<Self>) -> Shared<BoxFuture<'static, Listing>> {
-        let mut next_listing = self.next_listing.lock();
-        let listing = next_listing.as_ref().and_then(WeakShared::upgrade);
-        listing.unwrap_or_else(|| {
-            let listing = self.clone().run_listing().boxed().shared();
-            *next_listing = listing.downgrade();
-            listing
-        })
+    fn join_listing(self: &Arc<Self>, head_path: &str) -> Shared<BoxFuture<'static, Listing>> {
+        let endpoint_index = self.store.select_endpoint(head_path);
+        let mut ranges = self.ranges[endpoint_index].lock();
+        let mut earlier = ranges.range_mut::<str, _>((Unbounded, Excluded(head_path)));
+        let (offset, range) = earlier
+            .next_back()
+            .expect("the first range has an empty key");
+        if let Some(listing) = range.next_listing.as_ref().and_then(WeakShared::upgrade) {
+            return listing;
+        }
+        let offset = offset.clone();
+        let listing = self.clone().run_listing(endpoint_index, offset);
+        let listing = listing.boxed().shared();
+        range.next_listing = listing.downgrade();
+        listing
     }
 
-    async fn run_listing(self: Arc<Self>) -> Listing {
+    /// The range may be split during the delay. The polls of the new ranges then read their heads.
+    async fn run_listing(self: Arc<Self>, endpoint_index: usize, offset: String) -> Listing {
         self.store.environment().sleep(BATCH_DELAY).await;
-        *self.next_listing.lock() = None;
-        let listing = self.store.list_versions(HEAD_PREFIX).await;
-        listing.ok().map(Arc::new)
+        let ranges = &self.ranges[endpoint_index];
+        let last_path = {
+            let ranges = &mut *ranges.lock();
+            ranges.insert(offset.clone(), HeadRange::default());
+            find_last_path(ranges, &offset)
+        };
+        let first_offset = Some(offset.as_str()).filter(|it| !it.is_empty());
+        let listing = (self.store)
+            .list_versions(
+                HEAD_PREFIX,
+                endpoint_index,
+                first_offset,
+                last_path.as_deref(),
+            )
+            .await
+            .ok()?;
+        let ranges = &mut *ranges.lock();
+        // A concurrent listing may have split the range at other paths.
+        if find_last_path(ranges, &offset) == last_path {
+            for path in listing.list_split_paths() {
+                ranges.entry(path).or_default();
+            }
+        }
+        Some(Arc::new(listing))
     }
+}
+
+fn find_last_path(ranges: &Ranges, offset: &str) -> Option<String> {
+    let mut later = ranges.range::<str, _>((Excluded(offset), Unbounded));
+    later.next().map(|(path, _)| path.clone())
 }

@@ -331,11 +331,11 @@ impl HeadWatcher {
     async fn confirm_head(&self, start: Timestamp) -> Result<LoadedHead> {
         // Most polls read nothing, and should not allocate the large state of a read.
         let read_head = || self.read_head(start).boxed();
+        let path = &self.metadata.layout.get_head_path();
         let use_listing = |listing: Arc<VersionListing>| async move {
-            let path = self.metadata.layout.get_head_path();
             let is_current = |loaded: &LoadedHead| {
                 let version = loaded.stored.version.as_ref();
-                version.is_some_and(|version| listing.has_version(&path, version))
+                version.is_some_and(|version| listing.has_version(path, version))
             };
             let Some(loaded) = self.get_loaded_head().filter(is_current) else {
                 let now = self.environment().now();
@@ -345,7 +345,7 @@ impl HeadWatcher {
             self.record_head_read(&loaded.stored, start);
             Ok(loaded)
         };
-        self.lister.run_poll(use_listing, read_head).await
+        self.lister.run_poll(path, use_listing, read_head).await
     }
 
     fn record_head_read(&self, stored: &StoredHead, start: Timestamp) {

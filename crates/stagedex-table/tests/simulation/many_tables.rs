@@ -66,6 +66,20 @@ fn bounded_reads_keep_their_limit_on_a_slow_store() {
 }
 
 #[test]
+fn bounded_reads_keep_their_limit_if_the_heads_fill_many_pages() {
+    run_seed(0, async |cluster| {
+        // These are listed before the tables in use, which are too many to read each head.
+        for index in 0..5000 {
+            let (store, path) = (cluster.simulation.store(), format!("heads/idle-{index}"));
+            store.put_record(&path, &()).await.unwrap();
+        }
+        let reader = start_busy_reader(&cluster, 500).await;
+        let staleness = measure_reader_staleness(&cluster, reader, MILLISECOND * 200, true).await;
+        assert!(staleness <= MAX_STALENESS, "{staleness:?}");
+    });
+}
+
+#[test]
 fn listings_that_fail_or_hang_do_not_raise_the_staleness() {
     for fault in [Fault::Fail, Fault::DropRequest] {
         run_scenario(async move |cluster| {
