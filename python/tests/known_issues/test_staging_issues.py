@@ -2,8 +2,7 @@
 
 import contextlib
 
-import pyarrow as pa
-from harness import IMPORT_PREFIX, encode_parquet, require_condition, wait_for
+from harness import require_condition, wait_for
 from stagedex import ScalarIndex, StagedexError, TextIndex
 
 from . import mark_known_issue
@@ -53,16 +52,3 @@ def test_staged_text_index_keeps_a_column_of_nulls_text(node):
     job = wait_until_staged(table.create_index(TextIndex("note"), publish="manual"))
     table.add([{"id": 500, "stock": 0, "title": "hat", "note": "2024-01-01T10:00:00Z"}])
     assert publish_build(job) == "committed"
-
-
-@mark_known_issue("H124: the head keeps each compaction while an appending import is staged")
-def test_head_does_not_grow_while_an_import_is_staged(testbed, node):
-    table = node.create_table([{"id": 0}], ScalarIndex("id"))
-    testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [-1]})))
-    wait_until_staged(table.import_parquet(IMPORT_PREFIX, publish="manual"))
-    head_sizes = []
-    for key in range(1, 1501):
-        table.add([{"id": key}])
-        head_sizes.append(len(testbed.read_object("data/heads/products")))
-    # The head also holds recent versions, until they move to the archive.
-    assert min(head_sizes[-300:]) < min(head_sizes[200:500]) + 1000

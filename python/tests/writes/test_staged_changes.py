@@ -118,3 +118,15 @@ def test_task_of_a_later_round_has_its_lost_input_recomputed(testbed, node):
     table.create_index(TextIndex("title")).wait()
     assert job.publish()["state"] == "committed"
     assert list_keys(table) == list(range(100))
+
+
+def test_head_does_not_grow_while_an_import_is_staged(testbed, node):
+    table = node.create_table([{"id": 0}], ScalarIndex("id"))
+    testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [-1]})))
+    assert table.import_parquet(IMPORT_PREFIX, publish="manual").wait()["state"] == "staged"
+    head_sizes = []
+    for key in range(1, 1501):
+        table.add([{"id": key}])
+        head_sizes.append(len(testbed.read_object("data/heads/products")))
+    # The head also holds recent versions, until they move to the archive.
+    assert min(head_sizes[-300:]) < min(head_sizes[200:500]) + 1000

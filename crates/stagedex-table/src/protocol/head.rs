@@ -73,7 +73,7 @@ pub struct Head {
     pub required_features: BTreeSet<String>,
     /// The version that last dropped each index, while an open build has an earlier base.
     pub dropped_indexes: BTreeMap<String, VersionId>,
-    /// The fragments that each version compacted, for as long as `dropped_indexes` would list it.
+    /// The fragments that each version compacted, while an open build of stored rows has an earlier base.
     #[serde(default)]
     pub compacted_fragments: Vec<(VersionId, Vec<FragmentId>)>,
     /// Whether [`Self::erase_legacy_causes`] has run. An older node may drop it, which repeats that.
@@ -376,18 +376,19 @@ impl Head {
     pub(super) fn record_outcome(&mut self, outcome: Outcome) -> Outcome {
         self.transactions.remove(&outcome.transaction.id);
         self.hold_staged_files(&outcome.transaction);
-        let is_needed = |version: &VersionId| {
-            let builds = self
-                .transactions
-                .values()
-                .filter(|open| open.operation.is_scheduled());
-            builds
-                .flat_map(|open| open.base)
-                .any(|base| base.id < *version)
+        let find_oldest_base = |is_selected: fn(&Transaction) -> bool| {
+            let open = self.transactions.values().filter(|it| is_selected(it));
+            open.flat_map(|it| it.base).map(|base| base.id).min()
         };
-        self.dropped_indexes.retain(|_, version| is_needed(version));
+        let build_base = find_oldest_base(|it| it.operation.is_scheduled());
+        // Any other import has segments only of its own fragments.
+        let indexing_base = find_oldest_base(|it| {
+            it.rebuilds_stored_rows() || it.operation == Operation::AutoIndex
+        });
+        self.dropped_indexes
+            .retain(|_, version| build_base.is_some_and(|base| base < *version));
         self.compacted_fragments
-            .retain(|(version, _)| is_needed(version));
+            .retain(|(version, _)| indexing_base.is_some_and(|base| base < *version));
         self.recent_outcomes.push(outcome.clone());
         outcome
     }
