@@ -6,6 +6,6 @@ A known issue of 0.3.0, reproduced by an independent test by a model.
 
 **Cause.** `Archive::reload` loads all chunks.
 
-**State.** No fix was tried. The chunks of outcomes must precede the first write, because a repeated request may be in any of them; they cover two hours. Those of versions could load later, but the first cleanup pass, which starts at the takeover, reads all of them. A lower peak therefore needs a sweep that works in ranges of serials.
+**State.** No fix was tried. The chunks of outcomes must precede the first write, because a repeated request may be in any of them; they cover two hours. Those of versions could load later, but the first cleanup pass, which starts at the takeover, reads all of them. Since [the summaries](../reference-summaries.md), the records are all that grows: 70 bytes a version. A pass still needs one record of each chunk, to name its summary.
 
 **Test.** Expected to fail: `test_new_leader_needs_only_the_newest_archive_chunks_for_an_append`.

@@ -41,7 +41,7 @@ mod segment_client;
 mod settings;
 
 pub use client::TransactionClient;
-pub use format::{ManifestDelta, ManifestLoader, read_write_history};
+pub use format::{ManifestDelta, ManifestLoader, VersionCursor, VersionPage, read_write_history};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
 pub use layout::{TABLE_PREFIX, TableLayout, TableObject, get_head_name, validate_table_name};
 pub use leader::{

@@ -31,7 +31,10 @@ export function reviveInteger(_name, value, context) {
 export async function sendRequest(segments, body) {
   const headers = { "Content-Type": "application/json" };
   if (getApiKey()) headers.Authorization = `Bearer ${getApiKey()}`;
-  const response = await fetch(`v1/${segments.map(encodeURIComponent).join("/")}`, {
+  // The last of `segments` may be the query string.
+  const encodeSegment = (segment) =>
+    segment instanceof URLSearchParams ? `?${segment}` : `/${encodeURIComponent(segment)}`;
+  const response = await fetch(`v1${segments.map(encodeSegment).join("")}`, {
     method: body ? "POST" : "GET",
     headers,
     body: JSON.stringify(body),

@@ -20,6 +20,7 @@ const MAX_VERSION_COUNT = 100;
 // An entry of `tables` or, with an `error`, of `damaged_tables`.
 let table = null;
 // The number and time of each version of `table` at the last refresh.
+let latestVersion = 0;
 let versionKeys = new Set();
 
 function showKeyForm(error) {
@@ -89,20 +90,24 @@ function renderUnknownVersions(cause) {
 }
 
 async function refreshVersions(request) {
-  const { versions } = await request("tables", table.name, "versions");
+  const page = new URLSearchParams({ limit: MAX_VERSION_COUNT });
+  const { versions, retained_count } = await request("tables", table.name, "versions", page);
   showError("versions-error", null);
   // A table that replaced another of the same name has no version in common with it.
   const keys = versions.map(({ version, timestamp }) => `${version} ${timestamp}`);
-  if (versionKeys.size > 0 && !keys.some((key) => versionKeys.has(key))) clearQuery();
+  const isPastLastPage = retained_count > versions.length && versions[0].version > latestVersion;
+  const isSameTable = isPastLastPage || keys.some((key) => versionKeys.has(key));
+  if (versionKeys.size > 0 && !isSameTable) clearQuery();
+  latestVersion = versions.at(-1).version;
   versionKeys = new Set(keys);
-  const rows = versions.slice(-MAX_VERSION_COUNT).reverse().map((version) => [
+  const rows = versions.toReversed().map((version) => [
     String(version.version),
     version.operation,
     formatTime(version.timestamp),
   ]);
   updateChildren("versions", createTable(["Version", "Operation", "Time (UTC)"], rows, ""));
-  const isCut = versions.length > rows.length;
-  const note = `The newest ${rows.length} of ${formatCount(versions.length, "version")}.`;
+  const isCut = retained_count > rows.length;
+  const note = `The newest ${rows.length} of ${formatCount(retained_count, "version")}.`;
   updateChildren("versions-note", isCut ? note : "");
 }
 

@@ -148,3 +148,24 @@ def test_version_is_retained_from_the_commit_that_superseded_it(testbed):
     commit.result().require_success()
     time.sleep(6)
     assert list_versions(table)[-2:] == [2, 3]
+
+
+def test_versions_of_a_long_history_are_listed_whole_or_in_pages(testbed):
+    coordinator = testbed.start_coordinator()
+    table = coordinator.create_table([{"id": 1}])
+    # A node reads the whole list in parts of 10,000.
+    bodies = [{"version": 2}] * 10_100
+    run_concurrently(
+        lambda body: coordinator.send_post("restore", body).require_success(), bodies, 32
+    )
+    assert [each["version"] for each in table.list_versions()] == list(range(1, 10_103))
+
+    def send_request(query):
+        return coordinator.send_request("GET", f"/v1/tables/{TABLE}/versions?{query}")
+
+    for query, expected in [("limit=2", [10_101, 10_102]), ("limit=5&before=3", [1, 2])]:
+        page = send_request(query).require_success()
+        assert [each["version"] for each in page["versions"]] == expected
+        assert page["retained_count"] == 10_102
+    for query in ["limit=0", "limit=10001", "before=3"]:
+        assert send_request(query).status == 400

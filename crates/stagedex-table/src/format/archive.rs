@@ -40,7 +40,7 @@ pub(super) struct ArchiveRecord {
 }
 
 impl ArchiveRecord {
-    async fn read(metadata: &MetadataStore, head: &Head) -> Result<Self> {
+    pub async fn read(metadata: &MetadataStore, head: &Head) -> Result<Self> {
         match head.archive {
             Some(id) => metadata.read_object(id).await,
             None => Ok(Self::default()),
@@ -117,7 +117,7 @@ pub(crate) async fn find_version(
 }
 
 /// Returns the retained versions of all incarnations, oldest first.
-pub(crate) async fn list_versions(
+pub(super) async fn list_versions(
     metadata: &MetadataStore,
     head: &Head,
 ) -> Result<Vec<VersionRecord>> {
@@ -259,7 +259,7 @@ fn find_retained_serial(head: &Head, serials: Range<u64>) -> Option<u64> {
 }
 
 /// Fails if `records` do not fit the chunk `index` of `chunks`, which are [`ArchiveRecord::versions`].
-fn check_chunk_serials(
+pub(super) fn check_chunk_serials(
     metadata: &MetadataStore,
     head: &Head,
     chunks: &[(u64, ObjectId)],
@@ -451,6 +451,21 @@ impl Archive {
         head: &'a Head,
     ) -> impl Iterator<Item = &'a VersionRecord> {
         let records = self.versions.iterate_entries().chain(&head.recent_versions);
+        records.filter(|record| head.is_retained(record.id.serial()))
+    }
+
+    /// Like [`Self::iterate_versions`], from `first_serial` on. It visits no earlier version.
+    pub fn iterate_versions_from<'a>(
+        &'a self,
+        head: &'a Head,
+        first_serial: u64,
+    ) -> impl Iterator<Item = &'a VersionRecord> {
+        let is_earlier = move |record: &VersionRecord| record.id.serial() < first_serial;
+        let chunks = self.versions.0.iter().map(|(_, records)| &**records);
+        let chunks = chunks.chain([&head.recent_versions]);
+        let chunks = chunks.skip_while(move |records| records.last().is_none_or(is_earlier));
+        let records =
+            chunks.flat_map(move |records| &records[records.partition_point(is_earlier)..]);
         records.filter(|record| head.is_retained(record.id.serial()))
     }
 

@@ -12,6 +12,27 @@ use stagedex_storage::ObjectInfo;
 use super::{Archive, MetadataStore, StoredHead, map_concurrently};
 use crate::{Head, TableObject};
 
+/// Returns a function that tells whether neither `head` nor its predecessors can have caused an object.
+pub(crate) fn create_foreign_test(
+    head: &Head,
+    archive: &Archive,
+) -> impl Fn(TableObject<'_>) -> bool + use<> {
+    let outcomes = archive.iterate_outcomes().chain(&head.recent_outcomes);
+    let request_ids: BTreeMap<u64, u64> = (outcomes.map(|outcome| &outcome.transaction.id))
+        .chain(head.transactions.keys())
+        .map(|id| (id.number, id.request_id))
+        .collect();
+    let (sequence, next_number) = (head.sequence, head.next_transaction_number);
+    move |object| match object {
+        // The next sequence number may be that of a swap that has failed or is in flight.
+        TableObject::Metadata(id) => id.sequence > sequence + 1,
+        TableObject::File(id, _) | TableObject::Log(id) => {
+            id.number >= next_number
+                || (request_ids.get(&id.number)).is_some_and(|&known| known != id.request_id)
+        }
+    }
+}
+
 impl MetadataStore {
     /// Returns the paths of those `objects` that neither `head` nor its predecessors can have caused.
     /// `head` must have been read after the listing. A listing has no checksum, so a path is evidence
@@ -22,22 +43,11 @@ impl MetadataStore {
         archive: &Archive,
         objects: &'a [ObjectInfo],
     ) -> Vec<&'a str> {
-        let outcomes = archive.iterate_outcomes().chain(&head.recent_outcomes);
-        let request_ids: BTreeMap<u64, u64> = (outcomes.map(|outcome| &outcome.transaction.id))
-            .chain(head.transactions.keys())
-            .map(|id| (id.number, id.request_id))
-            .collect();
-        let is_foreign = |path: &&str| match self.layout.parse_path(path) {
-            // The next sequence number may be that of a swap that has failed or is in flight.
-            Some(TableObject::Metadata(id)) => id.sequence > head.sequence + 1,
-            Some(TableObject::File(id, _) | TableObject::Log(id)) => {
-                id.number >= head.next_transaction_number
-                    || (request_ids.get(&id.number)).is_some_and(|&known| known != id.request_id)
-            }
-            None => false,
-        };
+        let is_foreign = create_foreign_test(head, archive);
         let paths = objects.iter().map(|object| object.path.as_str());
-        paths.filter(is_foreign).collect()
+        paths
+            .filter(|path| self.layout.parse_path(path).is_some_and(&is_foreign))
+            .collect()
     }
 
     pub async fn has_object(&self, path: &str) -> Result<bool> {

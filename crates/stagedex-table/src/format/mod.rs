@@ -15,11 +15,13 @@ mod metadata;
 mod placeholder;
 mod unbound_objects;
 mod value_ranges;
+mod version_pages;
 mod watermark;
 
-pub(crate) use archive::{Archive, find_version, is_damage, list_versions};
+pub(crate) use archive::{Archive, find_version, is_damage};
 pub(crate) use checkpoint::{Checkpoint, list_obsolete_checkpoints};
 pub use history::read_write_history;
+pub(crate) use lineage::create_foreign_test;
 pub use loader::ManifestLoader;
 pub(crate) use lost_heads::{list_expected_head_paths, read_expected_head};
 pub use manifest::ManifestDelta;
@@ -30,4 +32,6 @@ pub(crate) use metadata::{
     list_head_paths, list_table_names, map_concurrently, read_listed_head,
 };
 pub(crate) use placeholder::Placeholder;
+pub(crate) use version_pages::read_version_page;
+pub use version_pages::{VersionCursor, VersionPage};
 pub(crate) use watermark::{StoredWatermark, Watermark};

@@ -13,12 +13,17 @@ use super::ages::ObjectAges;
 use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::committer::Command;
 use super::keep_alives::{read_write_time, write_keep_alive};
+use super::listing::list_objects;
 use super::references::ReferenceCache;
+use super::summaries::{Summaries, get_summarized_serial};
 use crate::format::{
     Checkpoint, is_damage, list_obsolete_checkpoints, map_concurrently, read_listed_head,
 };
 use crate::protocol::MAX_BUILD_OUTCOME_BYTES;
-use crate::{ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId};
+use crate::{
+    ArchivedOutcomes, Head, ObjectId, Observation, TableObject, TransactionId, VersionId,
+    VersionRecord,
+};
 
 /// Twice the hour for which an idempotency key is promised, as slack for the store's clock.
 pub(super) const OUTCOME_RETENTION: Duration = Duration::from_hours(2);
@@ -99,9 +104,21 @@ pub(super) async fn run_pass(
 ) -> Result<CleanupReport> {
     let (store, layout) = (&table.metadata.store, &table.metadata.layout);
     let mut state = table.cleanup.lock().await;
+    let cached = table.last_snapshot.borrow().clone();
+    let start = match cached.filter(|it| get_summarized_serial(&it.stored.head) == 0) {
+        Some(snapshot) => snapshot,
+        None => table.read_snapshot().await?,
+    };
+    let is_expirable = |version: &VersionRecord| {
+        let write_time = Duration::from_millis(version.timestamp_ms);
+        let (clock, settings) = (&table.context.clock, &table.context.settings);
+        Some(version.id.incarnation) != start.stored.head.get_incarnation()
+            || clock.has_elapsed(write_time, settings.version_retention)
+    };
+    let mut summaries = Summaries::load(&table.metadata, &start, dry_run, is_expirable).await?;
     let listing_start_time = store.environment().now();
     let (objects, checkpoints) = try_join(
-        store.list(&layout.get_prefix()),
+        list_objects(&table.metadata, &start, &summaries),
         table.metadata.list_checkpoints(),
     )
     .await?;
@@ -123,6 +140,7 @@ pub(super) async fn run_pass(
         objects: &objects,
         checkpoints: &checkpoints,
         ages: &state.ages,
+        first_filtered_serial: summaries.get_first_filtered_serial(),
     };
     if !dry_run {
         planner.start_orphan_timers().await?;
@@ -153,7 +171,9 @@ pub(super) async fn run_pass(
 
     let mut dry_run_references = dry_run.then(|| state.references.clone());
     let references = dry_run_references.as_mut().unwrap_or(&mut state.references);
-    let live = references.compute_live_set(&table.metadata, &after).await?;
+    let live = references
+        .compute_live_set(&table.metadata, &after, &mut summaries)
+        .await?;
     let explain_garbage = |path: &str| {
         let object = layout.parse_path(path)?;
         if let TableObject::File(id, name) = object
@@ -186,6 +206,10 @@ pub(super) async fn run_pass(
             size_bytes: object.size_bytes,
             reason,
         }));
+    // The next pass repeats a deletion that the store refuses.
+    if !dry_run && let Err(error) = store.delete(&summaries.list_obsolete_paths(&after)).await {
+        tracing::warn!(table = %table.metadata.table, %error, "cannot delete obsolete summaries");
+    }
     Ok(report)
 }
 
@@ -273,6 +297,8 @@ struct Planner<'a> {
     objects: &'a [ObjectInfo],
     checkpoints: &'a [Checkpoint],
     ages: &'a ObjectAges,
+    /// This pass expires no version by its age from this serial on.
+    first_filtered_serial: u64,
 }
 
 impl Planner<'_> {
@@ -382,7 +408,9 @@ impl Planner<'_> {
     /// time. A swap may land long after its manifest was written, so only a later object shows that.
     async fn find_retention_serial(&self) -> Result<u64> {
         let head = &self.snapshot.stored.head;
-        let versions: Vec<_> = self.snapshot.archive.iterate_versions(head).collect();
+        let versions = self.snapshot.archive.iterate_versions(head);
+        let is_listed = |it: &&VersionRecord| it.id.serial() < self.first_filtered_serial;
+        let versions = Vec::from_iter(versions.take_while(is_listed));
         let layout = &self.table.metadata.layout;
         let manifests = versions.iter().map(|version| {
             let write_time = Duration::from_millis(version.timestamp_ms);

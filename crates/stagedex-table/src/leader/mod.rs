@@ -4,10 +4,13 @@ mod ages;
 mod batch;
 mod cleanup;
 mod committer;
+mod hash_filter;
 mod keep_alives;
+mod listing;
 mod references;
 mod repair;
 mod reservation;
+mod summaries;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,17 +1,21 @@
 //! The set of objects that a head keeps alive.
 //!
 //! Successive versions refer to nearly the same objects, so the leader scans each version once, in
-//! order, and keeps for each object only the range of serials that refer to it.
+//! order, and keeps for each object only the range of serials that refer to it. It does so only for the
+//! versions that [`super::summaries`] leaves out.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use stagedex_core::{Fragment, Result};
 use twox_hash::XxHash3_64;
 
 use super::batch::Snapshot;
+use super::hash_filter::HashFilter;
+use super::summaries::{Summaries, get_summarized_serial, list_summarized_ranges};
 use crate::format::{MetadataStore, map_concurrently};
 use crate::{Head, ObjectId, TableObject, VersionId, VersionRecord};
 
@@ -19,10 +23,17 @@ use crate::{Head, ObjectId, TableObject, VersionId, VersionRecord};
 const READ_GROUP_SIZE: usize = 256;
 
 /// The hash of an object's id or path. A collision can only keep an object longer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct ObjectHash(u64);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ObjectHash(pub u64);
 
 impl ObjectHash {
+    pub fn new(path: &str, object: TableObject<'_>) -> Self {
+        match object {
+            TableObject::Metadata(id) => Self::from_id(id),
+            _ => Self::from_path(path),
+        }
+    }
+
     fn from_path(path: &str) -> Self {
         Self(XxHash3_64::oneshot(path.as_bytes()))
     }
@@ -49,9 +60,21 @@ struct References {
 
 type ReferencesById = BTreeMap<ObjectId, Arc<References>>;
 
-/// The references of the versions up to `last_version`, which include every retained one.
+/// The references of the retained versions that no summary covers.
 #[derive(Clone, Default)]
 pub(super) struct ReferenceCache {
+    /// The versions from the end of the last span on.
+    recent: VersionScan,
+    /// The earlier ones, such as those that are pinned.
+    held: VersionScan,
+}
+
+/// The references of some versions from `first_serial` up to `last_version`.
+#[derive(Clone, Default)]
+struct VersionScan {
+    first_serial: u64,
+    /// The retained ones of those versions.
+    serials: BTreeSet<u64>,
     last_version: Option<VersionRecord>,
     /// A repair may retain a version whose references this cache has dropped.
     repair_id: Option<ObjectId>,
@@ -64,16 +87,16 @@ pub(super) struct ReferenceCache {
     superseded: Vec<(ObjectHash, Range<u64>)>,
 }
 
-/// In ascending order.
-pub(super) struct LiveSet(Vec<ObjectHash>);
+pub(super) struct LiveSet<'a> {
+    /// In ascending order.
+    hashes: Vec<ObjectHash>,
+    filter: &'a HashFilter,
+}
 
-impl LiveSet {
+impl LiveSet<'_> {
     pub fn contains(&self, path: &str, object: TableObject<'_>) -> bool {
-        let hash = match object {
-            TableObject::Metadata(id) => ObjectHash::from_id(id),
-            _ => ObjectHash::from_path(path),
-        };
-        self.0.binary_search(&hash).is_ok()
+        let hash = ObjectHash::new(path, object);
+        self.hashes.binary_search(&hash).is_ok() || self.filter.may_contain(hash)
     }
 }
 
@@ -81,48 +104,116 @@ impl ReferenceCache {
     /// Fails if any reference cannot be read, since everything behind it would look like garbage.
     ///
     /// It forgets what `snapshot` does not retain, so a snapshot that was not stored needs a clone.
-    pub async fn compute_live_set(
+    pub async fn compute_live_set<'a>(
         &mut self,
         metadata: &MetadataStore,
         snapshot: &Snapshot,
-    ) -> Result<LiveSet> {
+        summaries: &'a mut Summaries<'_>,
+    ) -> Result<LiveSet<'a>> {
         snapshot.archive.check_version_chunks()?;
         let head = &*snapshot.stored.head;
-        let iterate_versions = || snapshot.archive.iterate_versions(head);
-        // An older copy of the head gives the same serials to other versions.
-        if let Some(last) = self.last_version
-            && (last.id.serial() >= head.next_serial || head.is_retained(last.id.serial()))
-            && !iterate_versions().any(|version| *version == last)
-        {
-            *self = Self::default();
+        let summarized_serial = get_summarized_serial(head);
+        let mut hashes = summaries.collect_live_hashes(snapshot).await?;
+        for (scan, serials) in [
+            (&mut self.held, 0..summarized_serial),
+            (&mut self.recent, summarized_serial..head.next_serial),
+        ] {
+            scan.update_references(metadata, snapshot, serials).await?;
+            hashes.extend(scan.iterate_live_hashes(head));
         }
-        if self.repair_id != head.repair_id {
+        let archive_ids = snapshot.archive.list_chunks().into_iter();
+        hashes.extend(archive_ids.chain(head.archive).map(ObjectHash::from_id));
+        hashes.sort_unstable();
+        let filter = &summaries.filter;
+        Ok(LiveSet { hashes, filter })
+    }
+}
+
+/// Returns each object that one of `versions` stops referring to before `last_serial`, with the serials
+/// that did.
+pub(super) async fn scan_superseded_objects(
+    metadata: &MetadataStore,
+    versions: &[&VersionRecord],
+    last_serial: u64,
+) -> Result<Vec<(ObjectHash, Range<u64>)>> {
+    let mut scan = VersionScan::default();
+    scan.add_versions(metadata, versions).await?;
+    let end_serial = scan.get_next_serial();
+    if end_serial <= last_serial {
+        let current = scan.current.iter();
+        (scan.superseded).extend(current.map(|(&hash, &(_, start))| (hash, start..end_serial)));
+    }
+    Ok(scan.superseded)
+}
+
+impl VersionScan {
+    /// Makes it cover the retained versions among `serials` that no summary covers.
+    async fn update_references(
+        &mut self,
+        metadata: &MetadataStore,
+        snapshot: &Snapshot,
+        serials: Range<u64>,
+    ) -> Result<()> {
+        let head = &*snapshot.stored.head;
+        let iterate_versions = |serial| snapshot.archive.iterate_versions_from(head, serial);
+        // An older copy of the head gives the same serials to other versions.
+        let is_foreign = self.last_version.is_some_and(|last| {
+            let serial = last.id.serial();
+            serial >= serials.end
+                || (head.is_retained(serial) && iterate_versions(serial).next() != Some(&last))
+        });
+        let (mut versions, mut start) = (Vec::new(), serials.start);
+        let summarized = list_summarized_ranges(head)
+            .into_iter()
+            .filter(|it| it.end > serials.start);
+        for skipped in summarized.chain(std::iter::once(serials.end..serials.end)) {
+            versions
+                .extend(iterate_versions(start).take_while(|it| it.id.serial() < skipped.start));
+            start = skipped.end;
+        }
+        let is_skipped = |version: &&VersionRecord| {
+            let serial = version.id.serial();
+            serial < self.get_next_serial() && !self.serials.contains(&serial)
+        };
+        if is_foreign
+            || versions.iter().any(is_skipped)
+            || (self.first_serial, self.repair_id) != (serials.start, head.repair_id)
+        {
             *self = Self {
+                first_serial: serials.start,
                 repair_id: head.repair_id,
                 ..Self::default()
             };
         }
-        let first_serial = self.get_next_serial();
-        let versions = iterate_versions().filter(|version| version.id.serial() >= first_serial);
-        for group in Vec::from_iter(versions).chunks(READ_GROUP_SIZE) {
+        versions.retain(|it| it.id.serial() >= self.get_next_serial());
+        self.serials.retain(|&serial| head.is_retained(serial));
+        self.add_versions(metadata, &versions).await?;
+        self.superseded
+            .retain(|(_, serials)| retains_any(head, serials));
+        Ok(())
+    }
+
+    fn iterate_live_hashes(&self, head: &Head) -> impl Iterator<Item = ObjectHash> {
+        let end_serial = self.get_next_serial();
+        let current = self.current.iter().filter_map(move |(&hash, &(_, start))| {
+            retains_any(head, &(start..end_serial)).then_some(hash)
+        });
+        current.chain(self.superseded.iter().map(|(hash, _)| *hash))
+    }
+
+    /// `versions` are in ascending order, and follow `last_version`.
+    async fn add_versions(
+        &mut self,
+        metadata: &MetadataStore,
+        versions: &[&VersionRecord],
+    ) -> Result<()> {
+        for group in versions.chunks(READ_GROUP_SIZE) {
             let objects = self.read_versions(metadata, group).await?;
             for &&version in group {
                 self.add_version(version, &objects);
             }
         }
-
-        self.superseded
-            .retain(|(_, serials)| retains_any(head, serials));
-        let end_serial = self.get_next_serial();
-        let current = self.current.iter().filter_map(|(&hash, &(_, start))| {
-            retains_any(head, &(start..end_serial)).then_some(hash)
-        });
-        let superseded = self.superseded.iter().map(|(hash, _)| *hash);
-        let archive_ids = snapshot.archive.list_chunks().into_iter();
-        let archive = archive_ids.chain(head.archive).map(ObjectHash::from_id);
-        let mut hashes: Vec<_> = current.chain(superseded).chain(archive).collect();
-        hashes.sort_unstable();
-        Ok(LiveSet(hashes))
+        Ok(())
     }
 
     fn get_next_serial(&self) -> u64 {
@@ -164,6 +255,7 @@ impl ReferenceCache {
                 }
             }
         }
+        self.serials.insert(version.id.serial());
         (self.last_version, self.metadata_objects) = (Some(version), next);
     }
 }

@@ -5,6 +5,7 @@
 //! cleanup                      read returned |----------- waits 1.5 x pin_ttl --------------| expire
 //! ```
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,18 @@ impl Head {
                 .long_lease_serials
                 .iter()
                 .any(|range| range.contains(&serial))
+    }
+
+    /// Returns the retained serials as disjoint ranges, in ascending order. None is empty.
+    pub(crate) fn list_retained_ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges = self.long_lease_serials.clone();
+        ranges.push(self.expiry_serial..self.next_serial);
+        let is_outside = |serial: &&u64| !ranges.iter().any(|range| range.contains(serial));
+        let held = Vec::from_iter(self.held_serials.iter().filter(is_outside));
+        ranges.extend(held.into_iter().map(|&serial| serial..serial + 1));
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
     }
 
     /// Returns the id of version `number` of the current table, or `Expired` if it is not retained.

@@ -25,7 +25,8 @@ use self::staged::ChangeCache;
 pub use self::staged::StagedBuild;
 use self::watcher::{HeadWatcher, PollBudget, Watchers};
 use crate::format::{
-    MetadataStore, StoredHead, find_version, list_head_names, list_table_names, list_versions,
+    MetadataStore, StoredHead, VersionCursor, VersionPage, find_version, list_head_names,
+    list_table_names, read_version_page,
 };
 use crate::{Head, ManifestLoader, TransactionClient, VersionRecord};
 
@@ -219,13 +220,21 @@ impl TableReader {
 
     /// Returns the retained versions, oldest first.
     pub async fn list_versions(&self, table: &str) -> Result<Vec<VersionRecord>> {
+        let page = self.read_version_page(table, VersionCursor::After(0), usize::MAX);
+        Ok(page.await?.versions)
+    }
+
+    /// Returns at most `limit` of the retained versions.
+    pub async fn read_version_page(
+        &self,
+        table: &str,
+        cursor: VersionCursor,
+        limit: usize,
+    ) -> Result<VersionPage> {
         let metadata = &MetadataStore::new(self.store.clone(), table);
         let read = |stored: StoredHead| async move {
             metadata.check_head_is_not_lost(&stored.head).await?;
-            let incarnation = stored.head.get_latest()?.id.incarnation;
-            let mut versions = list_versions(metadata, &stored.head).await?;
-            versions.retain(|version| version.id.incarnation == incarnation);
-            Ok(versions)
+            read_version_page(metadata, &stored.head, cursor, limit).await
         };
         metadata.read_with_head(None, read).await
     }

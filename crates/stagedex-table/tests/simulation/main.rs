@@ -10,6 +10,7 @@ mod deletion_log;
 mod failover;
 mod freshness;
 mod index_restore;
+mod long_history;
 mod many_tables;
 mod memory;
 mod publication;

@@ -58,6 +58,9 @@ pub struct DamagedTable {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VersionList {
+    /// The number of all retained versions, whatever `limit` and `before` select.
+    #[serde(default)]
+    pub retained_count: u64,
     /// The retained versions, oldest first.
     pub versions: Vec<VersionDescription>,
 }

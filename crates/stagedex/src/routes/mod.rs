@@ -10,6 +10,7 @@ mod repair;
 mod rows;
 mod tables;
 mod ui;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;

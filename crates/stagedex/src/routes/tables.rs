@@ -18,7 +18,7 @@ use super::{ApiNode, NodeRouter, NodeState};
 use crate::api::{
     AddColumnResponse, ColumnDescription, CreateTableRequest, DamagedTable, FileDescription,
     FileList, InlineDeletions, RestoreRequest, RestoreResponse, TableDescription, TableList,
-    VersionDescription, VersionList,
+    VersionDescription,
 };
 use crate::http::{ApiResult, IdempotencyHeader, JsonBody, Path, Query};
 
@@ -38,7 +38,7 @@ pub(super) fn create_routes() -> NodeRouter {
     NodeRouter::new()
         .routes(routes!(list_tables, create_table))
         .routes(routes!(get_table, drop_table))
-        .routes(routes!(list_versions))
+        .merge(super::versions::create_routes())
         .routes(routes!(list_files))
         .routes(routes!(add_column))
         .routes(routes!(restore_table))
@@ -196,15 +196,6 @@ async fn drop_table(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Lists the retained versions of a table.
-#[utoipa::path(get, path = "/v1/tables/{table}/versions", tag = "tables",
-    responses((status = 200, body = VersionList)))]
-async fn list_versions(node: NodeState, Path(table): Path<String>) -> ApiResult<Json<VersionList>> {
-    let records = limit_duration(node.tables.list_versions(&table)).await?;
-    let versions = records.iter().map(describe_version).collect();
-    Ok(Json(VersionList { versions }))
-}
-
 /// Lists every object that a version needs.
 #[utoipa::path(get, path = "/v1/tables/{table}/files", tag = "tables", params(VersionParameter),
     responses((status = 200, body = FileList)))]
@@ -290,13 +281,13 @@ async fn resolve_version(
         .await
 }
 
-async fn limit_duration<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
+pub(super) async fn limit_duration<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
     let result = tokio::time::timeout(READ_TIMEOUT, read).await;
     result
         .map_err(|_| Error::unavailable(format!("the store did not answer in {READ_TIMEOUT:?}")))?
 }
 
-fn describe_version(record: &VersionRecord) -> VersionDescription {
+pub(super) fn describe_version(record: &VersionRecord) -> VersionDescription {
     VersionDescription {
         version: record.id.number,
         operation: record.operation.as_str().into(),
