@@ -166,7 +166,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
 | A107 | The check before publishing misleads | Fixed | [1](a107-compare-ignores-counts-and-facets.md), [2](a107-superseded-adopted-index.md) |
 | A108 | Options are dropped silently | Fixed | [1](a108-dropped-options.md) |
-| A109 | With many tables, `bounded` answers are too stale | Open | |
+| A109 | With many tables, `bounded` answers are too stale | Fixed | [1](a109-many-tables-are-stale.md) |
 | A110 | Monitoring misleads | Fixed | [1](a110-lost-head-reported-as-absent.md), [2](a110-night-without-an-alert.md), [3](a110-recall-of-appended-rows.md), [4](a110-verify-stops-at-the-first-object.md) |
 | A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
@@ -274,8 +274,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md) |
 | H113 | Writes fail or slow a large `replace` | Fixed | [1](h113-replace-at-full-size.md) |
 | H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
-| H115 | Each commit costs a query node time for all files | Open | |
-| H116 | A new leader reads every version before cleanup | Open | |
+| H115 | Each commit costs a query node time for all files | Fixed | [1](h115-commit-plans-all-files.md) |
+| H116 | A new leader reads every version before cleanup | Fixed | [1](h116-new-leader-reads-every-version.md) |
 | H117 | A rebuild with appends overloads the tier | Open | |
 | H118 | An ejection overloads the other nodes | Open | |
 | H119 | A failed log write ends its task | Fixed | [1](h119-failed-log-write.md) |
@@ -283,7 +283,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
 | H122 | The file store refuses writes after one I/O error | Open | [1](h122-file-store-after-an-io-error.md) |
 | H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
-| H124 | The head grows while an append is staged | Open | [1](h124-head-grows-while-staged.md) |
+| H124 | The head grows while an append is staged | Fixed | [1](h124-head-grows-while-staged.md) |
 | H125 | A rolling restart of many workers fails a build | Fixed | [1](h125-rolling-restart-fails-a-build.md) |
 | H128 | A commit waits for late and repeated filter codes | Fixed | [1](h128-filter-codes-after-the-last-task.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
