@@ -11,3 +11,5 @@ Found by an independent test by a model, and by a run on 2.2 billion rows, in wh
 
 **Tests.** `ties.rs` compares searches with the ranking of all matches, for six orders of keys, and counts the tested rows. `search_memory.rs` shows that a rare `and` allocates
 nothing for its common word. `queries_whose_matches_tie_match_the_oracle` adds pages, deletes, shards and the other fields.
+
+**A fault that the fix exposed.** `limits.rs` then showed a search for 20,000 rows of stored parts 1.03 MiB above its free memory, with 1 MiB allowed. The collector's vectors doubled without a reservation. They now reserve first.

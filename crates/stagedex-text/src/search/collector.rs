@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use stagedex_core::{Key, Result, RowAddress};
+use stagedex_core::{Key, Result, RowAddress, memory};
 use stagedex_index::{Hit, StoredKeyColumn, read_stored_keys};
 
 use super::bm25::RowMatches;
@@ -28,6 +28,9 @@ const MAX_UNKEYED_COUNT: usize = 1 << 16;
 /// Rows wait for their addresses, if their parts are not loaded, and for their boosts, until there are
 /// this many.
 const MAX_PENDING_COUNT: usize = 1 << 14;
+
+/// The memory for resolving one pending document: its copies, and the request and the buffer of its row.
+const RESOLUTION_BYTES: u64 = 3 * size_of::<ScoredDocument>() as u64 + 128;
 
 pub struct ScoredDocument {
     /// An index of the current group of parts.
@@ -135,9 +138,12 @@ impl<'a> HitCollector<'a> {
         match parts[document.part_index].loaded {
             Some(part) if self.boost.is_none() => {
                 let row = part.get_row(document.document);
-                self.accept_document(document, row);
+                self.accept_document(document, row)?;
             }
-            _ => self.pending.push(document),
+            _ => {
+                reserve_checked(&mut self.pending, 1)?;
+                self.pending.push(document);
+            }
         }
         if self.pending.len() >= self.max_pending_count {
             self.max_pending_count = MAX_PENDING_COUNT.min(2 * self.max_pending_count);
@@ -205,7 +211,7 @@ impl<'a> HitCollector<'a> {
         (self.hits, self.threshold.max(self.omitted_score))
     }
 
-    fn accept_document(&mut self, document: ScoredDocument, row: u32) {
+    fn accept_document(&mut self, document: ScoredDocument, row: u32) -> Result<()> {
         // Non-negative floats have the order of their bits.
         self.scores.push(Reverse(document.score.to_bits()));
         if self.scores.len() > self.hit_count {
@@ -223,7 +229,9 @@ impl<'a> HitCollector<'a> {
             };
             self.threshold = self.threshold.max(f32::from_bits(worst.0) * factor);
         }
+        reserve_checked(&mut self.unkeyed, 1)?;
         self.unkeyed.push((document, row));
+        Ok(())
     }
 
     /// Filters and boosts the best pending documents, in growing batches, until the threshold excludes the
@@ -233,6 +241,7 @@ impl<'a> HitCollector<'a> {
             .sort_unstable_by(|left, right| left.score.total_cmp(&right.score));
         let mut batch_length = self.limit.saturating_mul(2).max(32);
         while !self.pending.is_empty() {
+            memory::try_grow(self.pending.len().min(batch_length) as u64 * RESOLUTION_BYTES)?;
             let batch = self
                 .pending
                 .split_off(self.pending.len().saturating_sub(batch_length));
@@ -247,7 +256,7 @@ impl<'a> HitCollector<'a> {
                 }
             }
             for (document, row) in documents {
-                self.accept_document(document, row);
+                self.accept_document(document, row)?;
             }
             self.pending
                 .retain(|document| document.score * self.max_factor >= self.threshold);
@@ -263,6 +272,7 @@ impl<'a> HitCollector<'a> {
             return Ok(());
         }
         let keys = self.find_keys(parts)?;
+        reserve_checked(&mut self.hits, keys.len())?;
         self.hits.extend(
             self.unkeyed
                 .drain(..)
@@ -287,10 +297,11 @@ impl<'a> HitCollector<'a> {
 
     /// Returns the key of each of `unkeyed`.
     fn find_keys(&self, parts: &[OpenPart<'_>]) -> Result<Vec<Key>> {
-        let (mut keys, mut stored) = (Vec::with_capacity(self.unkeyed.len()), Vec::new());
+        let (mut keys, mut stored) = (Vec::new(), Vec::new());
+        reserve_checked(&mut keys, self.unkeyed.len())?;
         for (document, row) in &self.unkeyed {
             let part = &parts[document.part_index];
-            stagedex_core::memory::check_growth()?;
+            memory::check_growth()?;
             let key = part.find_key(document.document, *row)?;
             if let (None, KeysLocation::Section(section)) = (&key, &part.header.sections.keys) {
                 let column = StoredKeyColumn {
@@ -298,6 +309,7 @@ impl<'a> HitCollector<'a> {
                     offset: section.start,
                     row_count: part.header.document_count as usize,
                 };
+                reserve_checked(&mut stored, 1)?;
                 stored.push((column, document.document as usize));
             }
             keys.push(key);
@@ -349,6 +361,17 @@ impl<'a> HitCollector<'a> {
         self.hits
             .retain(|_| ranks.next().is_some_and(|rank| rank < self.limit));
     }
+}
+
+/// Makes room for `additional_count` values. It fails instead if the job may not have that memory.
+#[inline]
+fn reserve_checked<T>(values: &mut Vec<T>, additional_count: usize) -> Result<()> {
+    let length = values.len() + additional_count;
+    if length > values.capacity() {
+        memory::try_grow((length.max(2 * values.capacity()) * size_of::<T>()) as u64)?;
+        values.reserve(additional_count);
+    }
+    Ok(())
 }
 
 fn get_table_address(part: &OpenPart<'_>, row: u32) -> RowAddress {
