@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | A round has selected rows | A round counts only if the opened rows and the scanned rows both have a fifth more selected rows. Otherwise it opens more partitions, or takes more leaves. | `rounds.rs` |
 | The order is that of promise | Every fourth partition is the best by `d² + r² - 0.4 d r`. A leaf is also scanned if its score at a cosine of 0.1 is within the bound. | `partition_order.rs`, `leaf_queue.rs` |
-| The near rows are independent | If they are under 16 groups of at least two rows on average, the rule must also hold for the best rows of the 16 nearest partitions, up to 1.5 times the bound. A group is a leaf, or the tight leaves of a partition. | `near_partitions.rs` |
+| The near rows are independent | If they are under 16 groups, the rule must also hold for the best rows of the 16 nearest partitions, up to 1.5 times the bound. A group is a leaf, or the tight leaves of a partition. | `near_partitions.rs` |
 | They are one population | If appended rows have ten times their share of the near rows, in scattered partitions, their lists are scanned on until four times the partitions add nothing. | `appended_rows.rs` |
 
 Skipping the leaves without a selected row would need an exact test of every opened leaf, because a prefilter depends on the cache and must change no result. So the selected rows are counted from a systematic sample of about 50 to 100 for each doubling, which gets the exact test. A segment without a filter or a deleted row is not sampled.
@@ -81,8 +81,25 @@ Rejected: the rule for wide lists alone gives the first table 0.942. For the tes
 
 On 53 measurements of ordinary `dot` cases of the gate, the bytes rose by at most 1.2%. The four tables read 1.5, 1.3, 1.8 and 1.2 times as much, and one of an independent test [4.8 times](bugs/costs.md#060). Under `dot`, each search also passes over the directories of its segments, and compares the query with each wide centroid; that was not measured on millions of rows.
 
+## Few near rows
+
+Seed 3018 had 0.930 to 0.944 under a random filter of 1%: 2.3 million near-duplicate chunks of 32 dimensions. The rule follows 60 near rows, but counts only those that pass the scan. Codes of 4 bits are precise, so little more than the ten hits pass. The filter also leaves most documents one row, so those were not "groups of at least two", and the rule judged from about ten finds.
+
+The near partitions now count whenever the near rows are under 16 groups, of any length. The seed has 0.983 to 0.989 under that filter, for 1.4 to 1.5 times the bytes. 6 million rows of the mixture, whole or as one of 16 shards, and 8M x 768 as one of 64, read within 2% of the same bytes. The gate's largest rises are 1.5 times, for `mixed_long_rows` under its filter (0.989 to 0.994), and 1.4 for `between_families_of_20` (0.980 to 0.985). The gate's `seed_3018` is the test.
+
+## The cost of wide lists
+
+The rule compared the query with a whole centroid for each wide list, and every list of an append of longer rows is wide. It now compares each partition once, and only in the routing space. These are the kB of `append_six_longer_64_dot`, whose recall is the same in each column:
+
+| Rows | Without the rule | For each list | For each partition |
+| --- | --: | --: | --: |
+| 100,000 | 247 | 402 | 308 |
+| 1 million | 533 | 2,811 | 1,154 |
+
+The order has these distances already, in 8 bits, but a shard that gets a route does not, and a route must change no result. The gate's `wide_lists_read_few_bytes` is the test.
+
 ## Remaining
 
 - 15 rows of another source among 600,000 **built** rows have 0.87 for queries of that source, as in 0.5.0 (0.87) and 0.4.0 (0.85); 60 such rows have 0.96. Appended, they have 0.99, so a rebuild lowers their recall. The rule for appended rows would need another way to recognize them, such as the length of their residuals. `test_queries_find_the_few_built_rows_of_their_source` is expected to fail.
 - Two [groups of queries that share their neighbors](vector-gate.md#two-low-figures-that-are-small-samples) still miss under single filters (N3). With `--seed 24`, the descriptors have 0.900 under one region, where a row fails its scan bound. With `--seed 13`, diffuse proportions have 0.936 under one of 10 categories, and had 0.919.
-- Seeds 3001 to 3040 had no measurement of 514 under 0.95 with 200 queries, but seed 3018 has 0.933 to 0.943 with 1,500: 2.3 million near-duplicate chunks of 32 dimensions, under `l2` and a random filter of 1%. The rules of the last section do not change it, and its cause was not investigated. A similar table without appends passed on a cluster. The gate's `known_issue_seed_3018` expects the failure.
+- With 90% of the rows deleted, or an unindexed filter, the samples test about 9 times the rows of 0.5.0. Half of the sample kept the recall of three hard cases, but its error made ordinary filters of 0.27 to 13% read 4 to 6% more bytes at 8M x 768, so it was rejected.

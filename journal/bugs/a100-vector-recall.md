@@ -24,4 +24,6 @@ Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the s
 
 **Cost.** Ordinary data reads as many bytes as before, in [16% more time, or up to a third more under a filter](../vector-fair-rounds.md#cost). The 2 million chunks read 30 MB a query instead of 7.8, and 42 in 0.4.0.
 
+**Third finding.** The generator's seed 3018 had 0.93 under a filter of 1%, because [the rule judged from about ten rows](../vector-fair-rounds.md#few-near-rows). It now has 0.98.
+
 **Still open.** [A few built rows of another source, and N3](../vector-fair-rounds.md#remaining).

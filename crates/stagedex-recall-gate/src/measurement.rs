@@ -42,6 +42,10 @@ impl Measurement {
         self.compute_mean(|it| f64::from(it.recall == 0.0))
     }
 
+    pub fn compute_read_bytes(&self) -> f64 {
+        self.compute_mean(|it| it.outcome.read_bytes as f64)
+    }
+
     fn compute_mean(&self, get_value: impl Fn(&QueryResult) -> f64) -> f64 {
         self.results.iter().map(get_value).sum::<f64>() / self.results.len() as f64
     }
@@ -57,7 +61,7 @@ impl fmt::Display for Measurement {
             self.query_kind,
             (variance / self.results.len() as f64).sqrt(),
             self.compute_no_hit_share(),
-            self.compute_mean(|it| it.outcome.read_bytes as f64 / 1e3),
+            self.compute_read_bytes() / 1e3,
             self.compute_mean(|it| it.outcome.scanned_row_count as f64),
             self.compute_mean(|it| it.outcome.refine_read_count as f64),
             self.compute_mean(|it| it.outcome.exact_read_count as f64),

@@ -14,16 +14,30 @@ fn check_case(case: &Case) -> Result<(), Failed> {
     Ok(check_recall(&measurements)?)
 }
 
-/// An expected failure (A100): seed 3018 has a recall of about 0.94 under its random filter of 1%.
-fn check_known_issue() -> Result<(), Failed> {
+/// A100: under the random filter of 1%, only about as many rows as the hits pass the scan.
+fn check_few_near_rows() -> Result<(), Failed> {
     let options = SampleOptions {
         query_count: 1500,
         ..SampleOptions::DEFAULT
     };
     let measurements = measure_case(&draw_case(3018), options).map_err(|it| format!("{it:#}"))?;
-    match check_recall(&measurements) {
-        Ok(()) => Err("seed 3018 reaches the target recall; move it to SEEDS".into()),
-        Err(_) => Ok(()),
+    Ok(check_recall(&measurements)?)
+}
+
+/// A search reads 247 kB without the rule for wide lists, and 402 kB if that compares a centroid for each list.
+fn check_wide_list_bytes() -> Result<(), Failed> {
+    const MAX_READ_BYTES: f64 = 350e3;
+    let mut cases = list_generated_cases().into_iter();
+    let case = cases
+        .find(|it| it.name == "append_six_longer_64_dot")
+        .ok_or("the case is missing")?;
+    let measurements =
+        measure_case(&case, SampleOptions::DEFAULT).map_err(|it| format!("{it:#}"))?;
+    match measurements[0].compute_read_bytes() {
+        ..=MAX_READ_BYTES => Ok(()),
+        read_bytes => {
+            Err(format!("a search reads {read_bytes:.0} bytes, above {MAX_READ_BYTES}").into())
+        }
     }
 }
 
@@ -32,7 +46,9 @@ fn main() {
     let cases = list_generated_cases()
         .into_iter()
         .chain(SEEDS.map(draw_case));
-    let known_issue = Trial::test("known_issue_seed_3018", check_known_issue);
-    let trials = cases.map(create_trial).chain([known_issue]);
+    let trials = cases.map(create_trial).chain([
+        Trial::test("seed_3018", check_few_near_rows),
+        Trial::test("wide_lists_read_few_bytes", check_wide_list_bytes),
+    ]);
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
 }

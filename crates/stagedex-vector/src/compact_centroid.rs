@@ -20,7 +20,7 @@ pub struct CompactVector<'a> {
 impl CompactVector<'_> {
     #[inline]
     pub fn compute_distance(self, kernels: Kernels, vector: &[f32]) -> f32 {
-        kernels.compute_code_distance(vector, &ZEROS, self.code, self.step)
+        kernels.compute_centered_code_distance(vector, self.code, self.step)
     }
 
     #[inline]

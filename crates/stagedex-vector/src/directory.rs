@@ -7,8 +7,9 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use stagedex_core::{Error, FileRef, FileSource, Result, Segment, codec, prefetch_offset};
 
+use crate::file_references::FileReferences;
 use crate::list::List;
-use crate::row_map::{AddressMap, RowMap};
+use crate::row_map::{AddressMap, RecordFileIndex, RowMap};
 use crate::segment_files::{DIRECTORY_FILE_INDEX, FIRST_PARTITION_FILE_INDEX};
 
 pub const MAX_PARTITION_COUNT: u32 = 1 << 20;
@@ -20,6 +21,8 @@ pub struct Directory {
     pub lists: Vec<List>,
     pub rows: RowMap,
     pub addresses: AddressMap,
+    pub record_files: RecordFileIndex,
+    pub file_references: FileReferences,
     /// See [`crate::SegmentMetadata::marked_row_count`].
     pub marked_rows: RoaringBitmap,
     pub leaf_count: u64,
@@ -46,6 +49,7 @@ impl Directory {
             + size_of_val(&directory.bucket_starts[..])
             + size_of_val(&directory.rows.spans[..])
             + directory.marked_rows.serialized_size()
+            + directory.record_files.heap_bytes()
             + directory.rows.heap_bytes();
         Ok((directory, size_bytes as u64))
     }
@@ -78,6 +82,8 @@ impl Directory {
                 .map(|list| u64::from(list.count_leaves()))
                 .sum(),
             addresses: AddressMap::new(rows.spans.clone()),
+            file_references: FileReferences::default(),
+            record_files: RecordFileIndex::new(&rows.files),
             lists,
             rows,
             marked_rows,

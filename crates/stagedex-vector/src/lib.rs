@@ -10,6 +10,7 @@ mod calibration;
 mod compact_centroid;
 mod directory;
 mod file_check;
+mod file_references;
 mod index_type;
 mod item;
 mod kernels;

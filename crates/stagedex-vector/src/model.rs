@@ -58,6 +58,15 @@ pub fn get_centroid_bytes(shape: CodeShape) -> usize {
     }
 }
 
+/// Returns the size of the part of a centroid that is in the routing space.
+pub fn get_routing_centroid_bytes(shape: CodeShape) -> usize {
+    if shape.is_projected {
+        shape.get_routing_dimension()
+    } else {
+        get_centroid_bytes(shape)
+    }
+}
+
 pub fn encode_centroids(projection: Option<&Projection>, centroids: Matrix<'_>) -> Bytes {
     let Some(projection) = projection else {
         return Bytes::copy_from_slice(cast_slice(centroids.values));

@@ -162,6 +162,49 @@ fn find_last_start<T>(items: &[T], value: u64, get_start: impl Fn(&T) -> u64) ->
     items.partition_point(is_before).checked_sub(1)
 }
 
+/// Gives the result of [`RowMap::find_file`] in fewer instructions, for the records that a search rescores.
+pub struct RecordFileIndex {
+    /// The first row of each file but the first, followed by `u32::MAX`.
+    file_ends: Vec<u32>,
+    /// The file of the first row of each bucket, and of the row after the last bucket.
+    bucket_files: Vec<u32>,
+    /// A row's bucket is `row >> bucket_shift`.
+    bucket_shift: u32,
+}
+
+impl RecordFileIndex {
+    pub fn new(files: &[FileRows]) -> Self {
+        let mut file_ends = Vec::from_iter(files.iter().skip(1).map(|it| it.first_row));
+        let last_row = u64::from(file_ends.last().copied().unwrap_or(0));
+        let bucket_shift = (last_row / (file_ends.len() as u64 + 1)).max(1).ilog2();
+        let find_file = |bucket: u64| {
+            file_ends.partition_point(|&it| u64::from(it) <= bucket << bucket_shift) as u32
+        };
+        let bucket_files = (0..(last_row >> bucket_shift) + 2).map(find_file).collect();
+        file_ends.push(u32::MAX);
+        Self {
+            file_ends,
+            bucket_files,
+            bucket_shift,
+        }
+    }
+
+    /// Returns the number of the only record file that may have `row`.
+    #[inline(always)]
+    pub fn find_file(&self, row: u32) -> usize {
+        let bucket = ((row >> self.bucket_shift) as usize).min(self.bucket_files.len() - 2);
+        let [first, last] = [bucket, bucket + 1].map(|it| self.bucket_files[it] as usize);
+        if last <= first + 1 {
+            return first + usize::from(self.file_ends[first] <= row);
+        }
+        first + self.file_ends[first..last].partition_point(|&it| it <= row)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.file_ends[..]) + size_of_val(&self.bucket_files[..])
+    }
+}
+
 /// The inverse of [`RowMap::find_address`].
 pub struct AddressMap(Vec<RowSpan>);
 
@@ -182,6 +225,28 @@ impl AddressMap {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn record_file_index_agrees_with_the_row_map() {
+        for first_rows in [
+            &[0][..],
+            &[3, 4, 5, 6, 900],
+            &[0, 100, 200, 300],
+            &[7, 800, 801, 802],
+        ] {
+            let map = RowMap {
+                files: first_rows
+                    .iter()
+                    .map(|&row| FileRows::new(&[row]))
+                    .collect(),
+                ..RowMap::default()
+            };
+            let index = RecordFileIndex::new(&map.files);
+            for row in first_rows[0]..2000 {
+                assert_eq!(Some(index.find_file(row)), map.find_file(row), "row {row}");
+            }
+        }
+    }
 
     #[test]
     fn records_are_found_with_and_without_gaps() {

@@ -91,7 +91,39 @@ pub struct CodeShape {
     pub is_projected: bool,
 }
 
+/// Evaluates `$body` with `$name` bound to `$bands`. If those are laid out as the `$method` of one of
+/// `$shapes`, they are constants, so that the compiler unrolls the loops of a kernel.
+macro_rules! specialize_bands {
+    ($bands:expr, [$($shape:ident),*].$method:ident(), |$name:ident| $body:expr) => {
+        match $bands {
+            $($name if $crate::shape::have_same_layout($name, $crate::shape::CodeShape::$shape.$method()) => {
+                let $name = $crate::shape::CodeShape::$shape.$method();
+                $body
+            })*
+            $name => $body,
+        }
+    };
+}
+pub(crate) use specialize_bands;
+
+/// Returns whether the bands differ at most in [`Band::dimension`].
+#[inline(always)]
+pub fn have_same_layout<const COUNT: usize>(first: [Band; COUNT], second: [Band; COUNT]) -> bool {
+    let get_layout = |band: Band| (band.start, band.length, band.bit_count);
+    std::iter::zip(first, second).all(|(a, b)| get_layout(a) == get_layout(b))
+}
+
 impl CodeShape {
+    /// Its codes have the layout of every projected model of 384 to 1,024 dimensions.
+    pub const PROJECTED_768: Self = Self {
+        dimension: 768,
+        is_projected: true,
+    };
+    pub const UNPROJECTED_64: Self = Self {
+        dimension: 64,
+        is_projected: false,
+    };
+
     /// Short vectors are never projected.
     pub fn new(padded_dimension: usize, may_project: bool) -> Self {
         Self {
@@ -101,7 +133,7 @@ impl CodeShape {
     }
 
     /// Returns the number of leading values by which rows are divided into leaves.
-    #[inline]
+    #[inline(always)]
     pub fn get_head_dimension(self) -> usize {
         match self.dimension {
             _ if !self.is_projected => self.dimension,
@@ -135,7 +167,7 @@ impl CodeShape {
         if self.is_projected { 0.125 } else { 0.25 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_scan_bands(self) -> [Band; 2] {
         let head = self.get_head_dimension();
         if self.is_projected {
@@ -154,7 +186,7 @@ impl CodeShape {
         [Band::new(0, head, bit_count, head), Band::EMPTY]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_leaf_bands(self) -> [Band; 2] {
         let head = self.get_scan_bands()[0];
         [
@@ -167,7 +199,7 @@ impl CodeShape {
     }
 
     /// The model must have a projection.
-    #[inline]
+    #[inline(always)]
     pub fn get_rescore_bands(self) -> [Band; 3] {
         let head = self.get_head_dimension();
         let tail = self.dimension - 2 * head;

@@ -87,7 +87,21 @@ pub fn list_cases() -> Vec<Case> {
         });
         cases.extend(case.expand_metrics(&[metric]));
     }
+    for dimension in [64, 384] {
+        let case = Case::new(format!("append_six_longer_{dimension}"), move |it| {
+            generate_longer_appends(it, dimension)
+        });
+        cases.extend(case.expand_metrics(&[Dot]));
+    }
     cases
+}
+
+/// Under dot, every list of these appends is wider than its partition.
+fn generate_longer_appends(sampler: &Sampler, dimension: usize) -> Dataset {
+    let draw_rows = create_low_rank_clusters(sampler, dimension, 400, 0.7);
+    (0..6).fold(Dataset::draw(sampler, 100_000, &draw_rows), |dataset, _| {
+        dataset.with_append(&(draw_rows(sampler.scale_count(500)) * 3.0))
+    })
 }
 
 fn generate_append(

@@ -2,7 +2,7 @@
 
 use bytemuck::cast;
 
-use crate::simd::{Lanes, Simd, as_lanes, as_lanes_mut, define_kernel};
+use crate::simd::{LANE_COUNT, Lanes, Simd, as_lanes, as_lanes_mut, define_kernel};
 
 /// The decoded difference is `step * code`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,17 +74,64 @@ define_kernel! {
     }
 }
 
+/// The vectors of lanes in one iteration of [`sum_code_errors`].
+const UNROLLED_LANES_COUNT: usize = 4;
+
+/// Adds the squares of `vector - origin - step * code` to `sums`, by turns.
+#[inline(always)]
+fn add_code_errors<S: Simd>(
+    simd: S,
+    (vector, origin, code): (&[Lanes], Option<&[Lanes]>, &[[i8; LANE_COUNT]]),
+    negated_step: S::Floats,
+    sums: &mut [S::Floats; 2],
+) {
+    for (index, &code) in code.iter().enumerate() {
+        let mut difference = cast(vector[index]);
+        if let Some(origin) = origin {
+            difference = simd.subtract(difference, cast(origin[index]));
+        }
+        let error = simd.multiply_add(simd.widen_bytes(code), negated_step, difference);
+        *sums = [sums[1], simd.multiply_add(error, error, sums[0])];
+    }
+}
+
+#[inline(always)]
+fn sum_code_errors<S: Simd>(
+    simd: S,
+    vector: &[f32],
+    origin: Option<&[f32]>,
+    code: &[i8],
+    step: f32,
+) -> f32 {
+    let (mut sums, factor) = ([simd.splat(0.0); 2], simd.splat(-step));
+    let length = code.len().min(vector.len());
+    let (codes, last_codes) = as_lanes(&code[..length]).as_chunks::<UNROLLED_LANES_COUNT>();
+    let (vectors, last_vectors) = as_lanes(&vector[..length]).as_chunks::<UNROLLED_LANES_COUNT>();
+    let origins = origin.map(|it| as_lanes(&it[..length]).as_chunks::<UNROLLED_LANES_COUNT>());
+    for (index, (vector, code)) in vectors.iter().zip(codes).enumerate() {
+        let origin = origins.map(|it| &it.0[index][..]);
+        add_code_errors(simd, (vector, origin, code), factor, &mut sums);
+    }
+    add_code_errors(
+        simd,
+        (last_vectors, origins.map(|it| it.1), last_codes),
+        factor,
+        &mut sums,
+    );
+    simd.reduce_sum(simd.add(sums[0], sums[1]))
+}
+
 define_kernel! {
     /// Returns the squared distance between `vector - origin` and `step * code`.
     fn compute_code_distance(simd, vector: &[f32], origin: &[f32], code: &[i8], step: f32) -> f32 {
-        let (mut sums, factor) = ([simd.splat(0.0); 2], simd.splat(-step));
-        let pairs = as_lanes(vector).iter().zip(as_lanes(origin));
-        for ((&vector, &origin), &code) in pairs.zip(as_lanes(code)) {
-            let difference = simd.subtract(cast(vector), cast(origin));
-            let error = simd.multiply_add(simd.widen_bytes(code), factor, difference);
-            sums = [sums[1], simd.multiply_add(error, error, sums[0])];
-        }
-        simd.reduce_sum(simd.add(sums[0], sums[1]))
+        sum_code_errors(simd, vector, Some(origin), code, step)
+    }
+}
+
+define_kernel! {
+    /// Returns the squared distance between `vector` and `step * code`.
+    fn compute_centered_code_distance(simd, vector: &[f32], code: &[i8], step: f32) -> f32 {
+        sum_code_errors(simd, vector, None, code, step)
     }
 }
 

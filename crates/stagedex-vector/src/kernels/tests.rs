@@ -370,6 +370,8 @@ fn tiles_give_the_scores_of_their_definition() {
             (false, false, 9, true),
             (true, true, 5, false),
             (true, false, 1, false),
+            (true, false, 16, false),
+            (true, false, 3, true),
         ] {
             let shape = CodeShape::new(dimension, may_project);
             let bands = if is_leaf {
@@ -465,6 +467,19 @@ fn tiles_give_the_scores_of_their_definition() {
                 Vec::from_iter(rows.iter().map(|it| (it.row_word, it.tag, it.lower_bound))),
                 Vec::from_iter(selected.map(|row| (100 + row, 7, scores[row as usize])))
             );
+            // A few selected records are multiplied one by one, with the same result.
+            for mask in
+                [1 << 15, 0b1_0010, 0b1_0000_1001].map(|it| it & u16::MAX >> (16 - record_count))
+            {
+                rows.clear();
+                let tiles = [Tile { mask, ..tiles[0] }];
+                kernels.scan_tiles(&queries, &tiles, f32::MAX, &[f32::MIN; 8], 0.0, &mut rows);
+                let lanes = (0..record_count as usize).filter(|lane| mask >> lane & 1 != 0);
+                assert_eq!(
+                    Vec::from_iter(rows.iter().map(|it| it.lower_bound)),
+                    Vec::from_iter(lanes.map(|lane| scores[lane]))
+                );
+            }
         }
     });
 }

@@ -49,6 +49,12 @@ impl Field {
     }
 }
 
+/// Returns the number of a record's words that precede its factors.
+#[inline(always)]
+pub fn count_code_words(bands: [Band; 2]) -> usize {
+    bands[0].count_words() + bands[1].count_words()
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct TileFormat {
     pub bands: [Band; 2],
@@ -66,7 +72,7 @@ impl TileFormat {
     pub fn new(bands: [Band; 2], is_dot: bool, has_row_number: bool) -> Self {
         // Under dot the radius is no term of the distance, and so needs few bits.
         let (radial_bits, scale_bits) = if is_dot { (9, 6) } else { (0, 7) };
-        let factor_index = bands[0].count_words() + bands[1].count_words();
+        let factor_index = count_code_words(bands);
         Self {
             bands,
             record_bytes: (factor_index + 1 + usize::from(has_row_number)) * size_of::<u32>(),

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytemuck::{cast, pod_read_unaligned};
-use stagedex_core::{prefetch_pages, prefetch_value};
+use stagedex_core::{prefetch_offset, prefetch_pages};
 
 use super::band_code::{BandTerms, LOW_BITS};
-use super::tile_format::{Field, TILE_PADDING_BYTES, TileFormat};
-use crate::shape::Band;
+use super::tile_format::{Field, TILE_PADDING_BYTES, TileFormat, count_code_words};
+use crate::shape::{Band, specialize_bands};
 use crate::simd::{LANE_COUNT, Lanes, Simd, define_kernel};
 
 /// How far the loads are ahead of the scan.
@@ -16,9 +16,8 @@ const PREFETCH_BYTES: usize = 6000;
 const TRANSLATED_TILE_COUNT: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
 const EVEN_BITS: u32 = 0x5555_5555;
-/// A 16-bit sum takes four products for each word. Those of two planes are at most 3 * 63, and those of
-/// one plane at most 63, which allows the 128 words of the longest vector.
-const MAX_PAIRED_WORD_COUNT: usize = 32;
+/// A 16-bit sum takes four products for each word, of at most 12 * 63.
+const MAX_SUMMED_WORD_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Tile<'a> {
@@ -100,8 +99,11 @@ fn multiply_planes<S: Simd, const PLANE_COUNT: usize>(
     tile: &Tile<'_>,
     first_words: [usize; PLANE_COUNT],
     query: &[[i32; 8]],
-) -> S::Floats {
+) -> S::Integers {
     let level_bits = LOW_BITS * ((1 << PLANE_COUNT) - 1);
+    // A level is multiplied where it is in its byte, which saves a shift. A 16-bit sum has room for that
+    // only in the low four bits.
+    let max_level_shift = if S::HAS_BYTE_DOT { 8 } else { 4 };
     let mut sums = [simd.splat_integer(0); 4];
     for (index, values) in query.iter().enumerate() {
         let low = read_words::<S>(tile, first_words[0] + index);
@@ -121,34 +123,26 @@ fn multiply_planes<S: Simd, const PLANE_COUNT: usize>(
         for (half, words) in halves.into_iter().enumerate() {
             for (field, sum) in sums.iter_mut().enumerate() {
                 let shift = PLANE_COUNT * field;
+                let level_shift = shift % max_level_shift;
+                let words = simd.shift_right(words, (shift - level_shift) as i32);
+                let levels = mask_words(simd, words, level_bits << level_shift);
                 let values = simd.splat_integer(values[shift + half * half_offset]);
-                *sum = if S::HAS_BYTE_DOT {
-                    // A 32-bit sum has room for unshifted levels, which saves a third of the instructions.
-                    simd.dot_bytes(*sum, mask_words(simd, words, level_bits << shift), values)
-                } else {
-                    let words = simd.shift_right(words, shift as i32);
-                    simd.dot_byte_pairs(*sum, mask_words(simd, words, level_bits), values)
+                *sum = match S::HAS_BYTE_DOT {
+                    true => simd.dot_bytes(*sum, levels, values),
+                    false => simd.dot_byte_pairs(*sum, levels, values),
                 };
             }
         }
     }
     let mut totals = simd.splat_integer(0);
-    for sum in sums {
-        totals = if S::HAS_BYTE_DOT {
-            simd.add_integers(simd.shift_left(totals, PLANE_COUNT as i32), sum)
-        } else {
-            simd.add_integers(totals, simd.sum_halves(sum))
-        };
+    for (field, mut sum) in sums.into_iter().enumerate() {
+        if !S::HAS_BYTE_DOT {
+            sum = simd.sum_halves(sum);
+        }
+        let level_shift = PLANE_COUNT * field % max_level_shift;
+        totals = simd.add_integers(totals, simd.shift_right_signed(sum, level_shift as i32));
     }
-    let scale = if S::HAS_BYTE_DOT {
-        1 << (3 * PLANE_COUNT)
-    } else {
-        1
-    };
-    simd.multiply(
-        simd.convert_to_floats(totals),
-        simd.splat(1.0 / scale as f32),
-    )
+    totals
 }
 
 /// Returns the inner products of `query` with the levels of `band`, whose planes start at `first_word`.
@@ -162,20 +156,65 @@ fn multiply_band<S: Simd>(
 ) -> S::Floats {
     let word_count = band.count_plane_words();
     let query = &query[band.start / 4..].as_chunks().0[..word_count];
-    let (mut products, mut plane) = (simd.splat(0.0), band.bit_count);
-    if plane % 2 == 1 {
-        plane -= 1;
-        products = multiply_planes(simd, tile, [first_word + plane * word_count], query);
-    }
-    while plane > 0 {
-        (products, plane) = (simd.multiply(products, simd.splat(4.0)), plane - 2);
-        for (index, query) in query.chunks(MAX_PAIRED_WORD_COUNT).enumerate() {
-            let first = first_word + plane * word_count + index * MAX_PAIRED_WORD_COUNT;
-            let terms = multiply_planes(simd, tile, [first, first + word_count], query);
-            products = simd.add(products, terms);
+    let mut products = simd.splat_integer(0);
+    for index in 0..word_count.div_ceil(MAX_SUMMED_WORD_COUNT) {
+        let start = index * MAX_SUMMED_WORD_COUNT;
+        let query = &query[start..word_count.min(start + MAX_SUMMED_WORD_COUNT)];
+        for pair in 0..band.bit_count.div_ceil(2) {
+            let first = first_word + 2 * pair * word_count + start;
+            let terms = match 2 * pair + 1 < band.bit_count {
+                true => multiply_planes(simd, tile, [first, first + word_count], query),
+                false => multiply_planes(simd, tile, [first], query),
+            };
+            products = simd.add_integers(products, simd.shift_left(terms, 2 * pair as i32));
         }
     }
+    simd.convert_to_floats(products)
+}
+
+/// Returns whether [`multiply_selected_records`] applies to `tile`, and is faster than [`multiply_band`].
+/// A selective filter and the short lists of appended segments give such tiles.
+#[inline(always)]
+fn is_sparse<S: Simd>(tile: &Tile<'_>, bands: [Band; 2]) -> bool {
+    let max_record_count = if S::HAS_BYTE_DOT { 1 } else { 3 };
+    (bands[0].count_plane_words() | bands[1].count_plane_words()).is_multiple_of(2)
+        && tile.mask.count_ones() <= max_record_count
+}
+
+/// Like [`multiply_band`], for only the records in the mask of `tile`.
+#[inline(always)]
+fn multiply_selected_records<S: Simd>(
+    simd: S,
+    tile: &Tile<'_>,
+    band: Band,
+    first_word: usize,
+    query: &[i32],
+) -> S::Floats {
+    let (word_count, stride) = (band.count_plane_words(), usize::from(tile.record_count));
+    let query = &query[band.start / 4..].as_chunks::<LANE_COUNT>().0[..word_count / 2];
+    let (words, lanes) = (tile.content.as_chunks().0, get_lane_indexes::<S>());
+    let (mut products, mut mask) = (simd.splat(0.0), tile.mask);
+    while mask != 0 {
+        let (lane, mut sums) = (mask.trailing_zeros() as usize, simd.splat_integer(0));
+        for plane in (0..band.bit_count).rev() {
+            sums = simd.add_integers(sums, sums);
+            for (index, &values) in query.iter().enumerate() {
+                let start = (first_word + plane * word_count + 2 * index) * stride + lane;
+                let bits =
+                    simd.spread_words(cast([words[start], words[start + stride]] as [[u8; 4]; 2]));
+                sums = simd.dot_bytes(sums, mask_words(simd, bits, LOW_BITS), cast(values));
+            }
+        }
+        let product = simd.splat(simd.reduce_sum(simd.convert_to_floats(sums)));
+        products = simd.select_less(lanes, simd.splat(lane as f32), products, product);
+        mask &= mask - 1;
+    }
     products
+}
+
+#[inline(always)]
+fn get_lane_indexes<S: Simd>() -> S::Floats {
+    cast::<Lanes, _>(std::array::from_fn(|lane| lane as f32))
 }
 
 #[inline(always)]
@@ -184,13 +223,32 @@ fn decode_field<S: Simd>(simd: S, words: S::Integers, field: Field) -> S::Floats
     simd.multiply(simd.convert_to_floats(bits), simd.splat(field.unit))
 }
 
-/// Returns the score of each record, and the root of its variance. An overflow gives the lowest score,
+/// Returns the score of each selected record, and the root of its variance. An overflow gives the lowest score,
 /// which excludes nothing.
 #[inline(always)]
-fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [S::Floats; 2] {
+fn score_tile<S: Simd>(
+    simd: S,
+    queries: &TileQueries<'_>,
+    bands: [Band; 2],
+    tile: &Tile<'_>,
+) -> [S::Floats; 2] {
     let (format, terms) = (queries.format, &queries.terms[tile.query as usize]);
     let query = &queries.codes[tile.query as usize * queries.code_length..];
-    let factors = read_words::<S>(tile, format.factor_index);
+    let products = if is_sparse::<S>(tile, bands) {
+        [
+            multiply_selected_records(simd, tile, bands[0], 0, query),
+            match bands[1].length {
+                0 => simd.splat(0.0),
+                _ => multiply_selected_records(simd, tile, bands[1], bands[0].count_words(), query),
+            },
+        ]
+    } else {
+        [
+            multiply_band(simd, tile, bands[0], 0, query),
+            multiply_band(simd, tile, bands[1], bands[0].count_words(), query),
+        ]
+    };
+    let factors = read_words::<S>(tile, count_code_words(bands));
     let radii = cast(simd.shift_right(mask_words(simd, factors, format.radius_mask), 1));
     let radial_weight = simd.splat(terms.radial_weight);
     let mut sums = simd.multiply_add(
@@ -203,9 +261,9 @@ fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [
         radial_weight,
         sums,
     );
-    let (mut variances, mut first_word) = (simd.splat(terms.radius_variance), 0);
+    let mut variances = simd.splat(terms.radius_variance);
     for index in 0..2 {
-        let (band, terms) = (format.bands[index], terms.bands[index]);
+        let (band, terms) = (bands[index], terms.bands[index]);
         let scales = decode_field(simd, factors, format.scale_fields[index]);
         variances = simd.multiply_add(
             simd.multiply(scales, scales),
@@ -213,14 +271,12 @@ fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [
             variances,
         );
         if band.length > 0 {
-            let products = multiply_band(simd, tile, band, first_word, query);
             let products = simd.multiply_add(
-                products,
+                products[index],
                 simd.splat(-terms.factor),
                 simd.splat(-terms.offset),
             );
             sums = simd.multiply_add(products, scales, sums);
-            first_word += band.count_words();
         }
     }
     let margins = simd.square_root(variances);
@@ -234,10 +290,29 @@ fn score_tile<S: Simd>(simd: S, queries: &TileQueries<'_>, tile: &Tile<'_>) -> [
     ]
 }
 
-/// Starts the loads of the tiles that follow `tiles[index]`. A leaf is too short for the hardware
-/// prefetcher.
 #[inline(always)]
-fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, distance: usize, record_bytes: usize) {
+fn prefetch_lines(content: &[u8], length: usize) {
+    for line in 0..length.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_offset(content, line * CACHE_LINE_BYTES);
+    }
+    prefetch_offset(content, length - 1);
+}
+
+#[inline(always)]
+fn prefetch_tile(tile: &Tile<'_>, record_bytes: usize) {
+    // The constant length of a full tile unrolls the loop.
+    match usize::from(tile.record_count) {
+        LANE_COUNT => prefetch_lines(tile.content, LANE_COUNT * record_bytes),
+        record_count => prefetch_lines(tile.content, record_count * record_bytes),
+    }
+}
+
+/// Starts the loads of the tiles that follow `tiles[index]`, whose records have `word_count` words. A leaf
+/// is too short for the hardware prefetcher.
+#[inline(always)]
+fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, word_count: usize) {
+    let record_bytes = word_count * size_of::<u32>();
+    let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
     if index.is_multiple_of(TRANSLATED_TILE_COUNT) {
         let start = if index == 0 {
             0
@@ -248,56 +323,63 @@ fn prefetch_tiles(tiles: &[Tile<'_>], index: usize, distance: usize, record_byte
             .len()
             .min(index + distance + 2 * TRANSLATED_TILE_COUNT);
         prefetch_pages(tiles[start.min(end)..end].iter().map(|tile| tile.content));
-    }
-    let start = if index == 0 { 0 } else { index + distance };
-    for tile in &tiles[start.min(tiles.len())..tiles.len().min(index + distance + 1)] {
-        let (length, mut offset) = (usize::from(tile.record_count) * record_bytes, 0);
-        while offset < length + CACHE_LINE_BYTES {
-            prefetch_value(&tile.content[offset.min(length - 1)]);
-            offset += CACHE_LINE_BYTES;
+        if index == 0 {
+            for tile in tiles.iter().take(distance) {
+                prefetch_tile(tile, record_bytes);
+            }
         }
+    }
+    if let Some(tile) = tiles.get(index + distance) {
+        prefetch_tile(tile, record_bytes);
     }
 }
 
 define_kernel! {
-    /// Appends 16 scores for each of `tiles`. Those beyond a tile's records are infinite. The second
-    /// vector gets the same scores with `margin_share` of their margins added.
+    /// Appends 16 scores for each of `tiles`, whose masks must select all records. Those beyond a tile's
+    /// records are infinite. The second vector gets the same scores with `margin_share` of their margins added.
     fn score_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], margin_share: f32, scores: &mut [Vec<f32>; 2]) {
-        let record_bytes = queries.format.record_bytes;
-        let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
-        let lanes = cast::<Lanes, _>(std::array::from_fn(|lane| lane as f32));
-        for (index, tile) in tiles.iter().enumerate() {
-            prefetch_tiles(tiles, index, distance, record_bytes);
-            let count = simd.splat(tile.record_count.into());
-            let [values, margins] = score_tile(simd, queries, tile);
-            let values = simd.select_less(lanes, count, values, simd.splat(f32::INFINITY));
-            scores[0].extend_from_slice(&cast::<_, Lanes>(values));
-            scores[1].extend_from_slice(&cast::<_, Lanes>(simd.multiply_add(margins, simd.splat(margin_share), values)));
-        }
+        let lanes = get_lane_indexes::<S>();
+        specialize_bands!(queries.format.bands, [PROJECTED_768, UNPROJECTED_64].get_leaf_bands(), |bands| {
+            for (index, tile) in tiles.iter().enumerate() {
+                prefetch_tiles(tiles, index, count_code_words(bands) + 1);
+                let count = simd.splat(tile.record_count.into());
+                let [values, margins] = score_tile(simd, queries, bands, tile);
+                let values = simd.select_less(lanes, count, values, simd.splat(f32::INFINITY));
+                scores[0].extend_from_slice(&cast::<_, Lanes>(values));
+                scores[1].extend_from_slice(&cast::<_, Lanes>(simd.multiply_add(margins, simd.splat(margin_share), values)));
+            }
+        });
     }
 }
 
 define_kernel! {
     /// Appends the selected records of `tiles` whose scores are at most `bound`, or are below the one of
-    /// `limits` at their tag with `margin_share` of their margins added.
-    fn scan_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], bound: f32, limits: &[f32], margin_share: f32, rows: &mut Vec<ScannedRow>) {
-        let record_bytes = queries.format.record_bytes;
-        let distance = PREFETCH_BYTES.div_ceil(LANE_COUNT * record_bytes);
-        for (index, tile) in tiles.iter().enumerate() {
-            prefetch_tiles(tiles, index, distance, record_bytes);
-            let [scores, margins] = score_tile(simd, queries, tile);
-            let is_below_limit = simd.compare_less(simd.multiply_add(margins, simd.splat(margin_share), scores), simd.splat(limits[tile.tag as usize]));
-            let mut mask = tile.mask & (!simd.compare_less(simd.splat(bound), scores) | is_below_limit);
-            if mask == 0 {
-                continue;
+    /// `limits` at their tag with `margin_share` of their margins added. Returns the numbers of the selected
+    /// records and of all records.
+    fn scan_tiles(simd, queries: &TileQueries<'_>, tiles: &[Tile<'_>], bound: f32, limits: &[f32], margin_share: f32, rows: &mut Vec<ScannedRow>) -> [u64; 2] {
+        specialize_bands!(queries.format.bands, [PROJECTED_768, UNPROJECTED_64].get_scan_bands(), |bands| {
+            for (index, tile) in tiles.iter().enumerate() {
+                prefetch_tiles(tiles, index, count_code_words(bands) + 2);
+                let [scores, margins] = score_tile(simd, queries, bands, tile);
+                let is_below_limit = simd.compare_less(simd.multiply_add(margins, simd.splat(margin_share), scores), simd.splat(limits[tile.tag as usize]));
+                let mut mask = tile.mask & (!simd.compare_less(simd.splat(bound), scores) | is_below_limit);
+                if mask == 0 {
+                    continue;
+                }
+                let [scores, margins]: [Lanes; 2] = cast([scores, margins]);
+                let row_words: [u32; LANE_COUNT] = cast(read_words::<S>(tile, count_code_words(bands) + 1));
+                while mask != 0 {
+                    let lane = mask.trailing_zeros() as usize % LANE_COUNT;
+                    rows.push(ScannedRow { lower_bound: scores[lane], margin: margins[lane], tag: tile.tag, row_word: row_words[lane] });
+                    mask &= mask - 1;
+                }
             }
-            let [scores, margins]: [Lanes; 2] = cast([scores, margins]);
-            let row_words: [u32; LANE_COUNT] = cast(read_words::<S>(tile, queries.format.factor_index + 1));
-            while mask != 0 {
-                let lane = mask.trailing_zeros() as usize % LANE_COUNT;
-                rows.push(ScannedRow { lower_bound: scores[lane], margin: margins[lane], tag: tile.tag, row_word: row_words[lane] });
-                mask &= mask - 1;
-            }
+        });
+        let mut counts = [0; 2];
+        for tile in tiles {
+            counts[0] += u64::from(tile.mask.count_ones());
+            counts[1] += u64::from(tile.record_count);
         }
+        counts
     }
 }

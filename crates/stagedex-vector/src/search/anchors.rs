@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use foldhash::HashMap;
+use stagedex_core::prefetch_pages;
 
 use super::band_model::BandModel;
 use super::prepared_query::PreparedQuery;
@@ -36,6 +37,7 @@ const MIN_TAIL_SHARE: f32 = 0.01;
 const RADIUS_MARGIN: f32 = 1.002;
 /// Bounds the memory of the cached anchors.
 const MAX_CODE_BYTES: usize = 4 << 20;
+const NO_PREVIOUS_INDEX: (u32, u32) = (u32::MAX, 0);
 
 #[derive(Clone, Copy)]
 pub struct Anchor {
@@ -64,8 +66,10 @@ pub struct Anchors<'a> {
     /// A row's score is its estimate less this many standard deviations.
     deviation_count: f32,
     indexes: HashMap<u32, u32>,
-    /// A buffer of [`Self::find_indexes`].
+    /// The centroids that have an index, but no anchor yet.
     missing: Vec<u32>,
+    /// The centroid and the result of the last call of [`Self::reserve_index`].
+    previous: (u32, u32),
     anchors: Vec<Anchor>,
     row_terms: Vec<TileTerms>,
     leaf_terms: Vec<TileTerms>,
@@ -97,6 +101,7 @@ impl<'a> Anchors<'a> {
             deviation_count,
             indexes: HashMap::with_capacity_and_hasher(capacity, Default::default()),
             missing: Vec::new(),
+            previous: NO_PREVIOUS_INDEX,
             anchors: Vec::with_capacity(capacity),
             row_terms: Vec::with_capacity(capacity),
             leaf_terms: Vec::with_capacity(capacity),
@@ -109,6 +114,7 @@ impl<'a> Anchors<'a> {
 
     pub fn limit_memory(&mut self) {
         if size_of_val(&self.codes[..]) + size_of_val(&self.anchors[..]) > MAX_CODE_BYTES {
+            self.previous = NO_PREVIOUS_INDEX;
             self.indexes.clear();
             self.anchors.clear();
             self.row_terms.clear();
@@ -119,22 +125,42 @@ impl<'a> Anchors<'a> {
     }
 
     /// Returns the index of the anchor of each of `centroids`.
-    pub fn find_indexes(&mut self, centroids: impl Iterator<Item = u32>) -> Vec<u32> {
-        let (model, first_index) = (self.query.model, self.anchors.len());
-        let (mut missing, mut previous) = (std::mem::take(&mut self.missing), (u32::MAX, 0));
-        let find_index = |centroid| {
-            if centroid != previous.0 {
-                let index = self.indexes.get(&centroid).copied().unwrap_or_else(|| {
-                    let index = (first_index + missing.len()) as u32;
-                    missing.push(centroid);
-                    self.indexes.insert(centroid, index);
-                    index
-                });
-                previous = (centroid, index);
-            }
-            previous.1
-        };
-        let indexes = centroids.map(find_index).collect();
+    pub fn find_indexes(&mut self, centroids: impl ExactSizeIterator<Item = u32>) -> Vec<u32> {
+        let mut indexes = vec![0; centroids.len()];
+        for (index, centroid) in indexes.iter_mut().zip(centroids) {
+            *index = self.reserve_index(centroid);
+        }
+        self.create_reserved_anchors();
+        indexes
+    }
+
+    /// Returns the index of the anchor of `centroid`, which exists after [`Self::create_reserved_anchors`].
+    #[inline(always)]
+    pub fn reserve_index(&mut self, centroid: u32) -> u32 {
+        if centroid != self.previous.0 {
+            let index = match self.indexes.get(&centroid) {
+                Some(&index) => index,
+                None => self.insert_index(centroid),
+            };
+            self.previous = (centroid, index);
+        }
+        self.previous.1
+    }
+
+    #[inline(never)]
+    fn insert_index(&mut self, centroid: u32) -> u32 {
+        let index = (self.anchors.len() + self.missing.len()) as u32;
+        self.missing.push(centroid);
+        self.indexes.insert(centroid, index);
+        index
+    }
+
+    pub fn create_reserved_anchors(&mut self) {
+        let (model, mut missing) = (self.query.model, std::mem::take(&mut self.missing));
+        let get_record = |&it: &u32| model.get_centroid_records(it as usize..it as usize + 1);
+        prefetch_pages(missing.iter().map(get_record));
+        self.codes
+            .resize((self.anchors.len() + missing.len()) * self.code_length, 0);
         let mut upcoming = missing.iter();
         for (index, &centroid) in missing.iter().enumerate() {
             for &upcoming in upcoming.by_ref().take(if index == 0 { 3 } else { 1 }) {
@@ -144,7 +170,6 @@ impl<'a> Anchors<'a> {
         }
         missing.clear();
         self.missing = missing;
-        indexes
     }
 
     #[inline]
@@ -255,7 +280,7 @@ impl<'a> Anchors<'a> {
     }
 
     /// Writes the code of `band` of `y`, for the `anchor` at `index`.
-    #[inline]
+    #[inline(always)]
     fn encode_band(&mut self, index: usize, anchor: &Anchor, band: Band) -> QueryBand {
         let code = &mut cast_slice_mut(&mut self.codes[index * self.code_length..])[band.values()];
         self.query
@@ -265,7 +290,7 @@ impl<'a> Anchors<'a> {
     }
 
     /// Like [`Self::encode_band`], for a sample of what remains of `y` beside bands with `other_square`.
-    #[inline]
+    #[inline(always)]
     fn encode_tail(
         &mut self,
         index: usize,
@@ -334,7 +359,6 @@ impl<'a> Anchors<'a> {
             input_deviation,
             has_record_terms: false,
         };
-        self.codes.resize((index + 1) * self.code_length, 0);
         let head = self.encode_band(index, &anchor, self.scan_bands[0].band);
         anchor.head = head;
         let mut scan_terms = [self.scan_bands[0].create_terms(head), BandTerms::default()];
@@ -426,8 +450,14 @@ pub fn push_tiles<'a>(
     anchor: u32,
     tiles: &mut Vec<Tile<'a>>,
 ) {
-    let starts = (0..record_count).step_by(LANE_COUNT);
-    tiles.extend(starts.map(|first| Tile::new(content, first..record_count, record_bytes, anchor)));
+    for index in 0..record_count.div_ceil(LANE_COUNT) {
+        tiles.push(Tile::new(
+            content,
+            index * LANE_COUNT..record_count,
+            record_bytes,
+            anchor,
+        ));
+    }
 }
 
 /// Returns the scores that a search gives the leaves of `list`, which is in the file `content`.

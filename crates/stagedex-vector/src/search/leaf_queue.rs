@@ -6,6 +6,7 @@ use super::anchors::{LEAF_COSINE, push_tiles};
 use super::open_segment::{ContentBatch, OpenFile, OpenSegment};
 use super::rescore::Rescorer;
 use super::selected_count::SelectedCount;
+use super::smallest_items::list_smallest_items;
 use crate::item::Item;
 use crate::list::{List, ListFormat};
 use crate::simd::{Kernels, LANE_COUNT};
@@ -21,6 +22,7 @@ const NEAR_MARGIN_SHARE: f32 = 1.0 - NEAR_LEAF_COSINE / LEAF_COSINE;
 const MAX_TIGHT_SPREAD: f32 = 0.55;
 /// Bounds the work between two checks of the cancellation, and the bytes that are read at once.
 const MAX_BATCH_LIST_COUNT: usize = 1024;
+const MAX_RESERVED_TILE_COUNT: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub struct OpenList<'a> {
@@ -68,6 +70,16 @@ impl<'a> LeafQueue<'a> {
             opened_rows: SelectedCount::new(opened_count),
             scanned_rows: SelectedCount::new(leaf_share.min(1.0) * opened_count),
             ..Self::default()
+        }
+    }
+
+    /// Reserves the scores of `leaf_count` leaves in `list_count` lists, so that growth does not copy them.
+    pub fn reserve_leaves(&mut self, leaf_count: usize, list_count: usize) {
+        let tile_count = (leaf_count / LANE_COUNT + list_count).min(MAX_RESERVED_TILE_COUNT);
+        self.lists.reserve(list_count.min(tile_count));
+        self.first_leaves.reserve(tile_count);
+        for scores in &mut self.scores {
+            scores.reserve(tile_count * LANE_COUNT);
         }
     }
 
@@ -129,11 +141,9 @@ impl<'a> LeafQueue<'a> {
                     anchor,
                     &mut tiles,
                 );
-                self.first_leaves.extend(
-                    (0..leaf_count)
-                        .step_by(LANE_COUNT)
-                        .map(|index| (list, index)),
-                );
+                for tile in 0..leaf_count.div_ceil(LANE_COUNT as u32) {
+                    self.first_leaves.push((list, tile * LANE_COUNT as u32));
+                }
                 self.leaf_count += leaf_count as usize;
                 rescorer.ranking.statistics.scanned_bytes +=
                     u64::from(leaf_count) * record_bytes as u64;
@@ -229,17 +239,15 @@ impl<'a> LeafQueue<'a> {
         if count < remaining_count {
             // An odd stride samples all lanes alike.
             let stride = (count / SAMPLED_RANK) | 1;
-            let mut sample = Vec::from_iter(
-                self.scores[0]
-                    .iter()
-                    .step_by(stride)
-                    .map(|&it| Item::new(it, 0)),
-            );
-            threshold = sample
-                .select_nth_unstable((count - 1) / stride)
-                .1
-                .priority()
-                .next_up();
+            let (scores, rank) = (&self.scores[0], (count - 1) / stride);
+            let length = scores.len().div_ceil(stride);
+            let mut sample = Vec::with_capacity(length + LANE_COUNT);
+            sample.extend((0..length).map(|index| scores[index * stride]));
+            sample.resize(length.next_multiple_of(LANE_COUNT), f32::INFINITY);
+            let mut items = Vec::from_iter(list_smallest_items(&mut sample, rank + 1));
+            if rank < items.len() {
+                threshold = items.select_nth_unstable(rank).1.priority().next_up();
+            }
         }
         let mut taken = Vec::with_capacity(count.min(remaining_count) * 5 / 4);
         Kernels::detect().take_values_below(&mut self.scores[0], threshold, &mut taken);

@@ -26,10 +26,17 @@ struct BestRow {
 pub struct NearPartitions {
     /// Nearest first.
     rows: Vec<BestRow>,
+    /// The union of [`get_partition_bit`] over `rows`, which saves most searches of them.
+    partition_bits: u128,
     /// Zero or, under dot, the distance of a typical row that has the query's direction.
     zero_distance: f32,
     /// Only nearer rows are added. It never grows.
     pub limit: f32,
+}
+
+#[inline]
+fn get_partition_bit(partition: u32) -> u128 {
+    1 << (partition % u128::BITS)
 }
 
 impl NearPartitions {
@@ -37,6 +44,7 @@ impl NearPartitions {
     pub fn create_disabled() -> Self {
         Self {
             rows: Vec::new(),
+            partition_bits: 0,
             zero_distance: 0.0,
             limit: f32::NEG_INFINITY,
         }
@@ -52,6 +60,7 @@ impl NearPartitions {
         }
         Self {
             rows: Vec::new(),
+            partition_bits: 0,
             zero_distance,
             limit: f32::INFINITY,
         }
@@ -65,10 +74,11 @@ impl NearPartitions {
     /// Returns the distance below which a row that is scanned at `origin` may be added.
     #[inline]
     pub fn get_limit(&self, origin: ScanOrigin) -> f32 {
-        let best = self
-            .rows
-            .iter()
-            .find(|it| origin.has_centroid(it.partition));
+        let centroid = origin.get_centroid();
+        if self.partition_bits & get_partition_bit(centroid) == 0 {
+            return self.limit;
+        }
+        let best = self.rows.iter().find(|it| it.partition == centroid);
         best.map_or(self.limit, |it| it.distance.min(self.limit))
     }
 
@@ -104,6 +114,8 @@ impl NearPartitions {
             self.limit = self.limit.min(last.distance);
             self.rows.truncate(NEAR_PARTITION_COUNT);
         }
+        let bits = self.rows.iter().map(|it| get_partition_bit(it.partition));
+        self.partition_bits = bits.fold(0, |union, bit| union | bit);
     }
 
     /// `bound` is the distance that no hit exceeds.

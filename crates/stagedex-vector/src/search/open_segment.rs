@@ -40,6 +40,7 @@ pub struct OpenSegment<'a> {
     pub context: &'a dyn SearchContext,
     partition_files: Range<usize>,
     record_bytes: usize,
+    uses_file_references: bool,
     files: Vec<OnceCell<OpenFile<'a>>>,
 }
 
@@ -89,6 +90,7 @@ impl<'a> OpenSegment<'a> {
             partition_files: directory
                 .locate_partition_files(segment, model.get_group_centroids().end)?,
             record_bytes: get_record_bytes(model.shape),
+            uses_file_references: directory.file_references.start_search(),
             model,
             directory,
             context,
@@ -110,20 +112,19 @@ impl<'a> OpenSegment<'a> {
 
     #[inline(always)]
     pub fn get_list_file(&self, list: &List) -> Result<&OpenFile<'a>> {
-        match self.partition_files.clone().nth(list.file as usize) {
-            Some(file_index) => self.get_file(file_index),
-            None => Err(create_directory_error(self.segment)),
+        match self.partition_files.start + list.file as usize {
+            file_index if file_index < self.partition_files.end => self.get_file(file_index),
+            _ => Err(create_directory_error(self.segment)),
         }
     }
 
     /// Returns the number of the record file of `row`, and starts to load what finds its record.
     #[inline(always)]
     fn find_record_file(&self, row: u32) -> Result<usize> {
-        let rows = &self.directory.rows;
-        let file = rows
-            .find_file(row)
-            .ok_or_else(|| create_directory_error(self.segment))?;
-        rows.files[file].prefetch_row(row);
+        let file = self.directory.record_files.find_file(row);
+        let rows = self.directory.rows.files.get(file);
+        rows.ok_or_else(|| create_directory_error(self.segment))?
+            .prefetch_row(row);
         Ok(file)
     }
 
@@ -207,9 +208,17 @@ impl<'a> OpenSegment<'a> {
         }
     }
 
-    #[cold]
-    fn open_file(&self, file_index: usize) -> Result<&OpenFile<'a>> {
-        let file = &self.segment.files[file_index];
+    /// Returns `None` if the file is large and not loaded.
+    fn find_loaded_file(&self, file_index: usize) -> Result<Option<Arc<ResidentFile>>> {
+        let (file, references) = (
+            &self.segment.files[file_index],
+            &self.directory.file_references,
+        );
+        if self.uses_file_references
+            && let Some(loaded) = references.find_file(&self.segment.files, file_index)
+        {
+            return Ok(Some(loaded));
+        }
         let loaded = if file.content_length <= MAX_SMALL_FILE_BYTES {
             let load_file = |files: &dyn FileSource| {
                 Ok((ResidentFile::open(file, files)?, file.content_length))
@@ -221,6 +230,18 @@ impl<'a> OpenSegment<'a> {
         } else {
             self.context.find_open_file(file)
         };
+        if let Some(loaded) = &loaded {
+            references.insert_file(&self.segment.files, file_index, loaded);
+        }
+        Ok(loaded)
+    }
+
+    #[cold]
+    fn open_file(&self, file_index: usize) -> Result<&OpenFile<'a>> {
+        let (file, loaded) = (
+            &self.segment.files[file_index],
+            self.find_loaded_file(file_index)?,
+        );
         let prefilter = self
             .partition_files
             .contains(&file_index)
@@ -283,7 +304,7 @@ impl<'a> ContentBatch<'a> {
 }
 
 /// Returns the record of each of `rows`, and whether any was in a file that is not loaded. It keeps
-/// those in `buffers`.
+/// those in `buffers`. The segments must share a model.
 pub fn read_records<'a, 'b: 'a>(
     rows: impl ExactSizeIterator<Item = (&'a OpenSegment<'b>, u32)> + Clone,
     buffers: &'a mut Vec<Bytes>,
@@ -291,28 +312,30 @@ pub fn read_records<'a, 'b: 'a>(
     let Some((first_segment, _)) = rows.clone().next() else {
         return Ok((Vec::new(), false));
     };
-    let (mut files, mut batch) = (
-        Vec::with_capacity(rows.len()),
-        ContentBatch::with_capacity(rows.len()),
-    );
-    for (segment, row) in rows.clone() {
-        files.push(segment.find_record_file(row)?);
+    let (mut files, mut batch) = (vec![0; rows.len()], ContentBatch::with_capacity(rows.len()));
+    for ((segment, row), file) in rows.clone().zip(&mut files) {
+        *file = segment.find_record_file(row)?;
     }
+    let record_bytes = first_segment.record_bytes;
     for ((segment, row), &file) in rows.clone().zip(&files) {
         let (file, index) = segment.find_record(file, row)?;
-        batch.push_range(
-            file,
-            segment.get_record_offset(index)..segment.get_record_offset(index + 1),
-        )?;
+        let start = first_segment.get_record_offset(index);
+        batch.push_range(file, start..start + record_bytes as u64)?;
     }
     let is_reading = !batch.requests.is_empty();
     let records = batch.read_contents(first_segment.context.files(), buffers)?;
     prefetch_pages(records.iter().copied());
-    records.iter().for_each(|record| prefetch_unaligned(record));
-    for (((segment, row), file), record) in rows.zip(files).zip(&records) {
-        if read_partition(record) as usize >= segment.model.partition_count() {
-            return Err(create_file_error(segment.find_record(file, row)?.0.file));
-        }
+    for record in &records {
+        prefetch_unaligned(record);
+    }
+    let partition_count = first_segment.model.partition_count();
+    let is_damaged = |record: &&[u8]| read_partition(record) as usize >= partition_count;
+    if let Some(index) = records.iter().position(is_damaged)
+        && let Some((segment, row)) = { rows }.nth(index)
+    {
+        return Err(create_file_error(
+            segment.find_record(files[index], row)?.0.file,
+        ));
     }
     Ok((records, is_reading))
 }

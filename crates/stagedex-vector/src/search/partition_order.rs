@@ -5,8 +5,10 @@
 //! query, so one node can compute the first stages for all shards.
 
 use super::prepared_query::{PartitionScores, PreparedQuery};
+use super::smallest_items::list_smallest_items;
 use crate::item::Item;
 use crate::kernels::DistanceScratch;
+use crate::simd::LANE_COUNT;
 
 const STAGE_GROWTH: usize = 3;
 /// These first partitions are those with the best first score, because a copy of the query is in one of them.
@@ -34,9 +36,10 @@ pub struct PartitionOrder<'a> {
     /// Nearest first.
     groups: Vec<Item>,
     compared_group_count: usize,
-    compared_count: usize,
-    /// The compared partitions that are not yet in `partitions`, with each of their scores.
-    candidates: [Vec<Item>; 2],
+    /// The compared partitions.
+    candidates: Vec<u32>,
+    /// Each score of `candidates`. It is infinite once the partition is in `partitions`.
+    scores: [Vec<f32>; 2],
 }
 
 impl<'a> PartitionOrder<'a> {
@@ -50,8 +53,8 @@ impl<'a> PartitionOrder<'a> {
             is_ordered: Vec::new(),
             groups: Vec::new(),
             compared_group_count: 0,
-            compared_count: 0,
-            candidates: Default::default(),
+            candidates: Vec::new(),
+            scores: Default::default(),
         }
     }
 
@@ -80,7 +83,7 @@ impl<'a> PartitionOrder<'a> {
 
     /// Returns the size of the centroids that were compared with the query.
     pub fn count_compared_bytes(&self) -> usize {
-        (self.compared_count + self.groups.len() * size_of::<f32>())
+        (self.candidates.len() + self.groups.len() * size_of::<f32>())
             * self.query.routing_vector().len()
     }
 
@@ -111,22 +114,27 @@ impl<'a> PartitionOrder<'a> {
             GROUP_SHARE_FACTOR * (length as f32 / model.partition_count() as f32).sqrt()
         };
         let group_count = MIN_GROUP_COUNT + (share * self.groups.len() as f32) as usize;
-        let mut scratch = DistanceScratch::default();
+        let (mut scratch, mut distances) = (DistanceScratch::default(), Vec::new());
+        let first_index = self.candidates.len();
+        // The groups near a query are often larger than the others.
+        let capacity = model
+            .partition_count()
+            .min(2 * group_count * model.partition_count() / self.groups.len())
+            .saturating_sub(first_index);
+        self.candidates.reserve(capacity);
+        distances.reserve(capacity);
         while let Some(group) = self.groups.get(self.compared_group_count)
             && (self.compared_group_count < group_count
-                || self.compared_count < COMPARED_RATIO * length)
+                || self.candidates.len() < COMPARED_RATIO * length)
         {
-            self.compare_group(group.id() as usize, &mut scratch);
+            self.compare_group(group.id() as usize, &mut scratch, &mut distances);
         }
         let count = length - self.partitions.len();
-        let counts = [count, count.div_ceil(FIRST_SCORE_RATIO)];
-        for (candidates, count) in self.candidates.iter_mut().zip(counts) {
-            if !self.partitions.is_empty() {
-                candidates.retain(|it| !self.is_ordered[it.id() as usize]);
-            }
-            candidates.select_nth_unstable(count - 1);
-            candidates[..count].sort_unstable();
-        }
+        self.append_scores(first_index, &distances);
+        let best = [
+            self.sort_best_candidates(0, count),
+            self.sort_best_candidates(1, count.div_ceil(FIRST_SCORE_RATIO)),
+        ];
         let mut max_scores = self.max_scores.last().copied().unwrap_or([f32::MIN; 2]);
         let mut taken_counts = [0; 2];
         while self.partitions.len() < length {
@@ -134,7 +142,7 @@ impl<'a> PartitionOrder<'a> {
                 self.partitions.len() >= FIRST_SCORE_COUNT
                     && FIRST_SCORE_RATIO * taken_counts[1] < taken_counts[0],
             );
-            let item = self.candidates[kind][taken_counts[kind]];
+            let item = best[kind][taken_counts[kind]];
             taken_counts[kind] += 1;
             max_scores[kind] = max_scores[kind].max(item.priority());
             if !std::mem::replace(&mut self.is_ordered[item.id() as usize], true) {
@@ -144,30 +152,80 @@ impl<'a> PartitionOrder<'a> {
         }
     }
 
-    fn compare_group(&mut self, group: usize, scratch: &mut DistanceScratch) {
+    /// Adds the partitions of `group` to the candidates, and their distances to `distances`.
+    fn compare_group(
+        &mut self,
+        group: usize,
+        scratch: &mut DistanceScratch,
+        distances: &mut Vec<f32>,
+    ) {
         let (query, model) = (self.query, self.query.model);
         let (partitions, matrix) = (
             model.get_group_partitions(group),
             model.get_group_matrix(group),
         );
-        let (distances, error) = if query.is_dot {
+        let (estimates, error) = if query.is_dot {
             matrix.compute_negated_dots(query.routing_vector(), scratch)
         } else {
             matrix.compute_distances(query.routing_vector(), scratch)
         };
         self.compared_group_count += 1;
-        self.compared_count += partitions.len();
-        let (radius, mut buffer) = (model.typical_squared_radius().sqrt(), Vec::new());
-        let [first_items, second_items] = &mut self.candidates;
-        first_items.reserve(partitions.len());
-        second_items.reserve(partitions.len());
-        for (partition, &(mut distance)) in partitions.zip(distances) {
-            if error > MAX_RELATIVE_ERROR * if query.is_dot { radius } else { distance } {
-                distance = query.compute_routing_distance(partition, &mut buffer);
+        self.candidates
+            .extend(partitions.start as u32..partitions.end as u32);
+        let (radius, start) = (model.typical_squared_radius().sqrt(), distances.len());
+        distances.extend_from_slice(&estimates[..partitions.len()]);
+        let is_imprecise =
+            |distance| error > MAX_RELATIVE_ERROR * if query.is_dot { radius } else { distance };
+        // Unlike `any`, this compiles to vector instructions.
+        if distances[start..]
+            .iter()
+            .fold(false, |result, &it| result | is_imprecise(it))
+        {
+            let mut buffer = Vec::new();
+            for (partition, distance) in partitions.zip(&mut distances[start..]) {
+                if is_imprecise(*distance) {
+                    *distance = query.compute_routing_distance(partition, &mut buffer);
+                }
             }
-            let [first, second] = query.score_partition(partition, distance);
-            first_items.push(Item::new(first, partition as u32));
-            second_items.push(Item::new(second, partition as u32));
         }
+    }
+
+    /// Scores the candidates from `first_index` on, which have `distances`, and removes the ordered ones.
+    fn append_scores(&mut self, first_index: usize, distances: &[f32]) {
+        let (query, radii) = (self.query, &self.query.model.header.squared_radii);
+        let radii = Vec::from_iter(
+            self.candidates[first_index..]
+                .iter()
+                .map(|&it| radii[it as usize]),
+        );
+        for (kind, scores) in self.scores.iter_mut().enumerate() {
+            scores.truncate(first_index);
+            scores.reserve(distances.len() + LANE_COUNT);
+            let operands = distances.iter().zip(&radii);
+            match kind {
+                0 => scores
+                    .extend(operands.map(|(&it, &radius)| query.score_centroid(it, radius)[0])),
+                _ => scores
+                    .extend(operands.map(|(&it, &radius)| query.score_centroid(it, radius)[1])),
+            }
+            if !self.partitions.is_empty() {
+                for (score, &partition) in scores.iter_mut().zip(&self.candidates) {
+                    if self.is_ordered[partition as usize] {
+                        *score = f32::INFINITY;
+                    }
+                }
+            }
+            scores.resize(scores.len().next_multiple_of(LANE_COUNT), f32::INFINITY);
+        }
+    }
+
+    /// Returns at least the best `count` partitions by the score of `kind`, in that order.
+    fn sort_best_candidates(&mut self, kind: usize, count: usize) -> Vec<Item> {
+        let items = list_smallest_items(&mut self.scores[kind], count);
+        let mut items = Vec::from_iter(
+            items.map(|it| Item::new(it.priority(), self.candidates[it.id() as usize])),
+        );
+        items.sort_unstable();
+        items
     }
 }

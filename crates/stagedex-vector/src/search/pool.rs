@@ -16,8 +16,6 @@ use super::smallest_values::SmallestValues;
 const MAX_BIAS_PER_MARGIN: f32 = 0.15;
 /// A bound that is too low by this many standard deviations still leaves most of a row's margin.
 const BOUND_TOLERANCE: f32 = 0.5;
-/// Near rows form groups if there are this many for each independent find.
-const MIN_GROUP_LENGTH: usize = 2;
 
 /// The centroid of the list in which a row was scanned, and whether its leaf may be tight. They share a
 /// word, because a search can hold all rows of a dense append as candidates.
@@ -31,8 +29,9 @@ impl ScanOrigin {
         Self(centroid << 1 | u32::from(is_tight))
     }
 
-    pub fn has_centroid(self, centroid: u32) -> bool {
-        self.0 >> 1 == centroid
+    #[inline]
+    pub fn get_centroid(self) -> u32 {
+        self.0 >> 1
     }
 
     fn is_tight(self) -> bool {
@@ -151,6 +150,13 @@ impl Pool {
         candidate.lower_bound <= self.bound || self.near_partitions.may_admit(candidate)
     }
 
+    /// Returns whether no copy of a row at `distance` can be admitted any more.
+    #[inline]
+    pub fn excludes(&self, distance: Estimate) -> bool {
+        distance.value >= self.near_distances.limit.max(self.near_partitions.limit)
+            && distance.add_deviations(-self.deviation_count) > self.bound
+    }
+
     /// Returns whether [`Self::push`] would have any effect.
     #[inline]
     pub fn admits(&self, candidate: &Candidate, partition: u32, distance: Estimate) -> bool {
@@ -266,8 +272,8 @@ impl Pool {
             .map(|it| (it.candidate.segment, it.partition))
     }
 
-    /// Returns whether the nearest rows are too few independent finds. A group is a leaf, or the tight
-    /// leaves of a partition.
+    /// Returns whether the nearest rows are too few independent finds, because they form groups or because
+    /// precise scan codes pass little more than the hits. A group is a leaf, or the tight leaves of a partition.
     fn has_few_groups(&self) -> bool {
         let mut groups = Vec::with_capacity(NEAR_PARTITION_COUNT);
         for NearRow {
@@ -285,6 +291,6 @@ impl Pool {
                 return false;
             }
         }
-        MIN_GROUP_LENGTH * groups.len() <= self.near_rows.len()
+        true
     }
 }

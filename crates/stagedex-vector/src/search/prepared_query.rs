@@ -74,7 +74,12 @@ impl<'a> PreparedQuery<'a> {
     /// `distance` is that of the partition's centroid in the routing space.
     #[inline]
     pub fn score_partition(&self, partition: usize, distance: f32) -> PartitionScores {
-        let squared_radius = self.model.header.squared_radii[partition];
+        self.score_centroid(distance, self.model.header.squared_radii[partition])
+    }
+
+    /// Like [`Self::score_partition`], for a partition of `squared_radius`.
+    #[inline(always)]
+    pub fn score_centroid(&self, distance: f32, squared_radius: f32) -> PartitionScores {
         let scores = if self.is_dot {
             DOT_COSINES.map(|cosine| distance - cosine * squared_radius.sqrt())
         } else {

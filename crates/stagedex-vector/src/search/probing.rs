@@ -146,7 +146,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         let anchors = Anchors::new(
             query,
             margin_factor * deviation_count,
-            first_length.min(segments[0].directory.lists.len()),
+            (2 * first_length).min(segments[0].directory.lists.len()),
         );
         Self {
             request,
@@ -223,6 +223,13 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             let count_rows = |it: &OpenSegment<'_>| it.selectivity * it.metadata.copy_count as f64;
             let row_count = segments.iter().map(count_rows).sum::<f64>() as f32;
             self.queue = LeafQueue::new(fraction / shape.get_leaf_share() * row_count, leaf_share);
+            if leaf_share < 1.0 {
+                let fraction = 2.0 * min_fraction;
+                self.queue.reserve_leaves(
+                    (fraction * leaf_count / leaf_share) as usize,
+                    count_probes(metadata, fraction.into()) * segments.len(),
+                );
+            }
         }
         while !self.search_listed_rows(expected_fraction.max(SQRT_2 * fraction).into())? {
             if self.probe_count == 0 && fraction < 1.0 {

@@ -18,6 +18,12 @@ pub struct VectorQuery {
     pub nprobes: Option<u32>,
 }
 
+impl VectorQuery {
+    pub fn is_zero_vector(&self) -> bool {
+        self.vector.iter().all(|&value| value == 0.0)
+    }
+}
+
 /// The selected rows of one segment, and their data outside the index. Addresses hold the segment's
 /// fragment ordinals. The selectivity and the candidate count at the start of a search choose its
 /// plan, so they must not depend on what the cache holds.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use stagedex_core::Result;
 
 use super::anchors::Anchors;
+use super::excluded_rows::ExcludedRows;
 use super::open_segment::{ContentBatch, OpenSegment, read_records};
 use super::pool::{Candidate, Neighbor, Pool};
 use super::prepared_query::{PartitionScores, PreparedQuery};
@@ -22,6 +23,10 @@ use crate::simd::LANE_COUNT;
 
 /// The number of loaded records whose cache misses overlap. Each batch tightens the bound of the next.
 const LOADED_BATCH_LENGTH: usize = 64;
+/// The same for candidates that seldom tighten it.
+const UNORDERED_BATCH_LENGTH: usize = 192;
+/// A candidate is likely to tighten the bound if it is within that with this share of its margin added.
+const PROMISING_MARGIN_SHARE: f32 = 0.6;
 /// The rows that are read, tested or listed between two checks of the cancellation.
 pub const MAX_BATCH_LENGTH: usize = 4096;
 /// The rows that a stage holds beyond twice the limit.
@@ -41,6 +46,7 @@ pub struct Rescorer<'a, 'b, 'c> {
     pub ranking: &'a mut Ranking<'c>,
     pub anchors: Anchors<'a>,
     pub pool: Pool,
+    excluded_rows: ExcludedRows,
     refiner: Refiner<'a, 'b>,
     truncated_lists: Vec<TruncatedList>,
     /// Whether a record was in a file that is not loaded. Larger batches then save round trips.
@@ -57,6 +63,7 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
     ) -> Self {
         let refiner = Refiner::new(query, segments, pool.hit_count);
         Self {
+            excluded_rows: ExcludedRows::new(query.model.shape, ranking.limit),
             query,
             segments,
             ranking,
@@ -68,68 +75,108 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         }
     }
 
-    /// Rescores `candidates` in order of their lower bounds, until the bound excludes the others.
+    /// Rescores `candidates`, starting with those that are likely to tighten the bound.
     pub fn rescore_in_order(&mut self, candidates: &[Candidate]) -> Result<()> {
-        // Those beyond the bound matter only to the near partitions, and the others rule out most of them.
         let bound = self.pool.bound;
-        for is_within in [true, false] {
-            let mut order = Vec::with_capacity(candidates.len());
-            for (candidate, index) in candidates.iter().zip(0..) {
-                if (candidate.lower_bound <= bound) == is_within && self.pool.may_admit(candidate) {
-                    order.push(Item::new(candidate.lower_bound, index));
-                }
-            }
-            order.sort_unstable();
-            self.rescore_candidates(&Vec::from_iter(
-                order.iter().map(|item| candidates[item.id() as usize]),
-            ))?;
+        // The promising ones, the others within the bound, and those beyond it. A branch would be unpredictable.
+        let mut groups = [(); 3].map(|()| (vec![0u32; candidates.len()], 0));
+        for (candidate, index) in candidates.iter().zip(0..) {
+            let is_unpromising =
+                candidate.lower_bound + PROMISING_MARGIN_SHARE * candidate.margin > bound;
+            let (indexes, count) = &mut groups
+                [usize::from(is_unpromising) + usize::from(candidate.lower_bound > bound)];
+            indexes[*count] = index;
+            *count += 1;
+        }
+        let [promising, others, distant] =
+            groups.each_ref().map(|(indexes, count)| &indexes[..*count]);
+        // The last group matters only to the near partitions, and the others rule out most of it.
+        for (sorted, unordered) in [(promising, others), (distant, &[])] {
+            let mut indexes = self.sort_candidates(candidates, sorted);
+            indexes.extend_from_slice(unordered);
+            let batch = indexes.iter().map(|&index| &candidates[index as usize]);
+            self.rescore_batches(batch, unordered.len())?;
         }
         Ok(())
     }
 
-    /// The lower bounds of `candidates` ascend.
-    pub fn rescore_candidates(&mut self, mut candidates: &[Candidate]) -> Result<()> {
-        let (mut batch, mut admitted) = (Vec::with_capacity(LOADED_BATCH_LENGTH), Vec::new());
+    /// Returns those of `indexes` whose `candidates` may be admitted, in order of their lower bounds.
+    fn sort_candidates(&self, candidates: &[Candidate], indexes: &[u32]) -> Vec<u32> {
+        let mut order = Vec::with_capacity(indexes.len());
+        for &index in indexes {
+            let candidate = &candidates[index as usize];
+            if self.pool.may_admit(candidate) {
+                order.push(Item::new(candidate.lower_bound, index));
+            }
+        }
+        order.sort_unstable();
+        order.iter().map(|it| it.id()).collect()
+    }
+
+    pub fn rescore_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
+        self.rescore_batches(candidates.iter(), 0)
+    }
+
+    /// The last `unordered_count` of `candidates` seldom tighten the bound.
+    fn rescore_batches<'d>(
+        &mut self,
+        mut candidates: impl ExactSizeIterator<Item = &'d Candidate>,
+        unordered_count: usize,
+    ) -> Result<()> {
+        let mut batch = Vec::with_capacity(candidates.len().min(UNORDERED_BATCH_LENGTH));
         loop {
-            self.ranking.context.check_cancellation()?;
             let max_count = match self.is_reading {
+                false if candidates.len() <= unordered_count => UNORDERED_BATCH_LENGTH,
                 false => LOADED_BATCH_LENGTH,
                 true if self.pool.bound.is_finite() => MAX_BATCH_LENGTH,
                 true => (2 * self.ranking.limit).clamp(LOADED_BATCH_LENGTH, MAX_BATCH_LENGTH),
             };
-            let scan_bound = self.pool.get_scan_bound();
             batch.clear();
             while batch.len() < max_count
-                && let Some(candidate) = candidates.split_off_first()
-                && candidate.lower_bound <= scan_bound
+                && let Some(candidate) = candidates.next()
             {
-                if self.pool.may_admit(candidate) {
+                if self.pool.may_admit(candidate) && !self.excluded_rows.contains(candidate) {
                     batch.push(*candidate);
                 }
             }
             if batch.is_empty() {
                 return Ok(());
             }
-            let estimates = batch.iter().copied().zip(self.estimate_distances(&batch)?);
-            admitted.clear();
-            admitted.extend(estimates.filter(|(candidate, (distance, partition))| {
-                self.pool.admits(candidate, *partition, *distance)
-            }));
-            for run in admitted.chunk_by(|a, b| a.0.segment == b.0.segment) {
-                let addresses = self.segments[run[0].0.segment as usize]
-                    .select_rows(run.iter().map(|it| it.0.row))?;
-                for (&(candidate, (distance, partition)), address) in run.iter().zip(addresses) {
-                    if let Some(address) = address {
-                        let neighbor = Neighbor {
-                            candidate,
-                            address,
-                            distance,
-                        };
-                        self.push_neighbor(neighbor, partition)?;
-                    }
+            self.rescore_batch(&batch)?;
+        }
+    }
+
+    fn rescore_batch(&mut self, batch: &[Candidate]) -> Result<()> {
+        self.ranking.context.check_cancellation()?;
+        let (mut buffers, mut admitted) = (Vec::new(), Vec::new());
+        let records = self.read_records(batch, &mut buffers)?;
+        let distances = self.score_records(&records);
+        for ((candidate, record), distance) in batch.iter().zip(records).zip(distances) {
+            if self.pool.excludes(distance) {
+                self.excluded_rows.insert(candidate);
+            } else if self
+                .pool
+                .admits(candidate, read_partition(record), distance)
+            {
+                admitted.push((*candidate, distance, read_partition(record)));
+            }
+        }
+        drop(buffers);
+        for run in admitted.chunk_by(|a, b| a.0.segment == b.0.segment) {
+            let addresses = self.segments[run[0].0.segment as usize]
+                .select_rows(run.iter().map(|it| it.0.row))?;
+            for (&(candidate, distance, partition), address) in run.iter().zip(addresses) {
+                if let Some(address) = address {
+                    let neighbor = Neighbor {
+                        candidate,
+                        address,
+                        distance,
+                    };
+                    self.push_neighbor(neighbor, partition)?;
                 }
             }
         }
+        Ok(())
     }
 
     fn push_neighbor(&mut self, neighbor: Neighbor, partition: u32) -> Result<()> {
@@ -202,18 +249,15 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
         Ok(scores)
     }
 
-    /// Returns the distance and the partition of each of `candidates`.
-    fn estimate_distances(&mut self, candidates: &[Candidate]) -> Result<Vec<(Estimate, u32)>> {
-        let (model, mut buffers) = (self.query.model, Vec::new());
-        let records = self.read_records(candidates, &mut buffers)?;
+    fn score_records(&mut self, records: &[&[u8]]) -> Vec<Estimate> {
         self.ranking.statistics.rescored_row_count += records.len() as u64;
-        let partitions = records.iter().map(|record| read_partition(record));
-        if model.shape.is_projected {
-            let distances = self.anchors.score_records(&records);
-            return Ok(distances.into_iter().zip(partitions).collect());
+        if self.query.model.shape.is_projected {
+            return self.anchors.score_records(records);
         }
-        let distances = records.iter().map(|it| score_residual(self.query, it));
-        Ok(distances.zip(partitions).collect())
+        records
+            .iter()
+            .map(|it| score_residual(self.query, it))
+            .collect()
     }
 
     /// Rescores the first selected rows of those uniform `lists` whose vector may be a hit. Their rows
@@ -242,10 +286,11 @@ impl<'a, 'b, 'c> Rescorer<'a, 'b, 'c> {
             Candidate::without_bound(segment, word & !crate::list::EXTRA_COPY_BIT)
         };
         let candidates = Vec::from_iter(lists.iter().zip(first_rows).map(create_candidate));
-        let mut estimates =
-            Vec::from_iter(self.estimate_distances(&candidates)?.into_iter().zip(lists));
-        estimates.sort_by(|a, b| a.0.0.value.total_cmp(&b.0.0.value));
-        for ((distance, _), &(segment, list)) in estimates {
+        let records = self.read_records(&candidates, &mut buffers)?;
+        let mut estimates = Vec::from_iter(self.score_records(&records).into_iter().zip(lists));
+        drop(buffers);
+        estimates.sort_by(|a, b| a.0.value.total_cmp(&b.0.value));
+        for (distance, &(segment, list)) in estimates {
             if distance.add_deviations(-self.pool.deviation_count) <= self.pool.bound {
                 self.rescore_first_copies(segment, list)?;
             }

@@ -24,7 +24,6 @@ const BATCH_LENGTHS: std::ops::RangeInclusive<usize> = 4..=512;
 const LIST_BATCH_ROW_COUNT: u64 = 1 << 16;
 /// How far the loads of a prefilter are ahead of its test.
 const PREFETCHED_POSITION_COUNT: usize = 1024;
-const TILES_PER_MASK: usize = u64::BITS as usize / LANE_COUNT;
 /// Below this selectivity, testing a candidate saves more than it costs.
 const MAX_FILTER_FIRST_SELECTIVITY: f64 = 0.5;
 
@@ -64,7 +63,7 @@ pub fn scan_leaves<'a>(
                 queue.scanned_rows.add_pruned_rows(rows.len());
             }
         }
-        scan_ranges(&ranges, &mut queue.scanned_rows, rescorer)?;
+        scan_ranges(ranges, &mut queue.scanned_rows, rescorer)?;
         (leaves, scanned_count) = (&leaves[count..], scanned_count + count);
     }
     Ok(())
@@ -98,7 +97,7 @@ pub fn scan_lists<'a>(
             row_count += u64::from(list.row_count);
         }
         scan_ranges(
-            &Vec::from_iter(opened.iter().map(|it| (it, 0..it.list.row_count, true))),
+            Vec::from_iter(opened.iter().map(|it| (it, 0..it.list.row_count, true))),
             scanned_rows,
             rescorer,
         )?;
@@ -107,7 +106,7 @@ pub fn scan_lists<'a>(
     Ok(())
 }
 
-/// Rows of a list that start a tile, and whether their leaves may be tight.
+/// Rows of a list that start a leaf, and whether their leaves may be tight.
 type ListRange<'a, 'b> = (&'b OpenList<'a>, Range<u32>, bool);
 
 /// Returns the positions of the rows in their file.
@@ -117,19 +116,30 @@ fn get_positions((list, rows, _): &ListRange<'_, '_>) -> Range<usize> {
     first + rows.start as usize..first + rows.end as usize
 }
 
-/// Returns those of `list_ranges` in which a prefilter may select rows. Each has the start of its masks
-/// in `masks`, unless its file has no prefilter.
-fn apply_prefilters<'a, 'b, 'c>(
-    list_ranges: &'c [ListRange<'a, 'b>],
+/// Removes the ranges in which a prefilter selects no row. Returns the masks of the other ranges that have
+/// a prefilter, each in whole words.
+fn apply_prefilters(
+    list_ranges: &mut Vec<ListRange<'_, '_>>,
     format: &ListFormat,
-    masks: &mut Vec<u64>,
+    scanned_rows: &mut SelectedCount,
     statistics: &mut SearchStatistics,
-) -> Result<Vec<(&'c ListRange<'a, 'b>, Option<u32>)>> {
+) -> Result<Vec<u64>> {
+    let mut masks = Vec::new();
+    if list_ranges.iter().all(|it| it.0.file.prefilter.is_none()) {
+        return Ok(masks);
+    }
     let mut selected = Vec::with_capacity(list_ranges.len());
     let (mut upcoming, mut prefetched_count) = (list_ranges.iter(), 0);
-    for range @ (list, rows, _) in list_ranges {
+    let (mut mask_count, mut max_mask_count) = (0, 0);
+    for (list, rows, _) in list_ranges.iter() {
+        let range = format.locate_rows(list.list, rows.clone());
+        list.file.file.check_range(&range)?;
+        max_mask_count += count_mask_words(rows);
+    }
+    masks.resize(max_mask_count, 0);
+    for range @ (list, rows, _) in list_ranges.iter() {
         let Some(prefilter) = &list.file.prefilter else {
-            selected.push((range, None));
+            selected.push(range.clone());
             continue;
         };
         while prefetched_count < rows.len() + PREFETCHED_POSITION_COUNT
@@ -141,24 +151,57 @@ fn apply_prefilters<'a, 'b, 'c>(
             }
         }
         prefetched_count -= rows.len();
-        let start = masks.len();
-        list.file
-            .file
-            .check_range(&format.locate_rows(list.list, rows.clone()))?;
-        masks.resize(start + rows.len().div_ceil(u64::BITS as usize), u64::MAX);
-        prefilter.select_positions(get_positions(range), &mut masks[start..]);
+        let words = &mut masks[mask_count..mask_count + count_mask_words(rows)];
+        prefilter.select_positions(get_positions(range), words);
         statistics.scanned_bytes += rows.len() as u64;
-        if masks[start..].iter().all(|&mask| mask == 0) {
-            masks.truncate(start);
+        if words.iter().all(|&mask| mask == 0) {
+            scanned_rows.add_rejected_rows(rows.len());
         } else {
-            selected.push((range, Some(start as u32)));
+            mask_count += words.len();
+            selected.push(range.clone());
         }
     }
-    Ok(selected)
+    masks.truncate(mask_count);
+    *list_ranges = selected;
+    Ok(masks)
+}
+
+#[inline]
+fn count_mask_words(rows: &Range<u32>) -> usize {
+    rows.len().div_ceil(u64::BITS as usize)
+}
+
+/// The tiles of one scan that have selected rows.
+struct TileBatch<'a> {
+    record_bytes: usize,
+    tiles: Vec<Tile<'a>>,
+    /// The segment and the origin of each leaf. A tile's tag is an index into this and into `limits`.
+    leaves: Vec<(u32, ScanOrigin)>,
+    limits: Vec<f32>,
+}
+
+impl<'a> TileBatch<'a> {
+    /// Adds the tiles of the leaf that has `rows` of `content`, and of which `mask` selects some.
+    #[inline(always)]
+    fn push_tiles(&mut self, content: &'a [u8], rows: Range<usize>, mask: u32, anchor: u32) {
+        let tag = self.leaves.len() as u32;
+        for offset in [0, LANE_COUNT] {
+            let mask = (mask >> offset) as u16;
+            if mask != 0 {
+                let tile = Tile::new(
+                    content,
+                    rows.start + offset..rows.end,
+                    self.record_bytes,
+                    anchor,
+                );
+                self.tiles.push(Tile { mask, tag, ..tile });
+            }
+        }
+    }
 }
 
 fn scan_ranges<'a>(
-    list_ranges: &[ListRange<'a, '_>],
+    mut list_ranges: Vec<ListRange<'a, '_>>,
     scanned_rows: &mut SelectedCount,
     rescorer: &mut Rescorer<'a, '_, '_>,
 ) -> Result<()> {
@@ -167,70 +210,71 @@ fn scan_ranges<'a>(
         &mut rescorer.anchors,
         &mut rescorer.ranking.statistics,
     );
-    let mut masks = Vec::new();
-    let selected = apply_prefilters(list_ranges, &anchors.format, &mut masks, statistics)?;
-    let count_rows = |(_, rows, _): &ListRange<'_, '_>| rows.len();
-    scanned_rows.add_rejected_rows(
-        list_ranges.iter().map(count_rows).sum::<usize>()
-            - selected.iter().map(|it| count_rows(it.0)).sum::<usize>(),
-    );
-    let mut batch = ContentBatch::with_capacity(selected.len());
-    for ((list, rows, _), _) in &selected {
-        batch.push_range(
-            list.file,
-            anchors.format.locate_rows(list.list, rows.clone()),
-        )?;
+    let has_prefilter = list_ranges
+        .first()
+        .is_some_and(|it| it.0.file.prefilter.is_some());
+    let format = anchors.format;
+    let masks = apply_prefilters(&mut list_ranges, &format, scanned_rows, statistics)?;
+    let (mut batch, mut buffers) = (ContentBatch::with_capacity(list_ranges.len()), Vec::new());
+    for (list, rows, _) in &list_ranges {
+        batch.push_range(list.file, format.locate_rows(list.list, rows.clone()))?;
     }
+    let contents = batch.read_contents(rescorer.ranking.context.files(), &mut buffers)?;
 
     anchors.limit_memory();
-    let indexes = anchors.find_indexes(selected.iter().map(|((list, ..), _)| list.list.centroid));
-    let (mut buffers, mut tiles) = (Vec::new(), Vec::with_capacity(2 * selected.len()));
-    let contents = batch.read_contents(rescorer.ranking.context.files(), &mut buffers)?;
-    let record_bytes = anchors.format.rows.record_bytes;
-    // The segment and the origin of each leaf. A tile's tag is an index into this.
-    let mut leaves = Vec::with_capacity(selected.len());
-    let (tile_masks, mut row_count, mut record_count) = (cast_slice::<_, u16>(&masks), 0, 0);
-    for ((&((list, rows, is_tight), start), anchor), content) in
-        selected.iter().zip(indexes).zip(&contents)
-    {
-        for index in 0..rows.len().div_ceil(LANE_COUNT) {
-            let mask = start.map_or(u16::MAX, |start| {
-                tile_masks[start as usize * TILES_PER_MASK + index]
-            });
-            if (index * LANE_COUNT).is_multiple_of(LEAF_ROW_COUNT as usize) {
-                leaves.push((list.segment, ScanOrigin::new(list.list.centroid, *is_tight)));
+    let capacity = masks.len().max(list_ranges.len());
+    let mut batch = TileBatch {
+        record_bytes: format.rows.record_bytes,
+        tiles: Vec::with_capacity(2 * capacity),
+        leaves: Vec::with_capacity(capacity),
+        limits: Vec::with_capacity(capacity),
+    };
+    let (mut later_masks, mut samples) = (&masks[..], Vec::new());
+    for ((list, rows, is_tight), content) in list_ranges.iter().zip(contents) {
+        let (anchor, row_count) = (anchors.reserve_index(list.list.centroid), rows.len());
+        let origin = ScanOrigin::new(list.list.centroid, *is_tight);
+        let limit = rescorer.pool.near_partitions.get_limit(origin);
+        let mut push_leaf = |leaf: usize, mask: u32| {
+            let start = leaf * LEAF_ROW_COUNT as usize;
+            let mask =
+                mask & u32::MAX >> (start + LEAF_ROW_COUNT as usize).saturating_sub(row_count);
+            batch.push_tiles(content, start..row_count, mask, anchor);
+            batch.leaves.push((list.segment, origin));
+            batch.limits.push(limit);
+        };
+        let (leaf_count, mut leaf_masks) = (row_count.div_ceil(LEAF_ROW_COUNT as usize), None);
+        if list.file.prefilter.is_some() {
+            let words;
+            (words, later_masks) = later_masks.split_at(count_mask_words(rows));
+            leaf_masks = Some(&cast_slice::<_, u32>(words)[..leaf_count]);
+        }
+        for leaf in 0..leaf_count {
+            match leaf_masks.map_or(u32::MAX, |masks| masks[leaf]) {
+                0 => {}
+                mask => push_leaf(leaf, mask),
             }
-            if mask == 0 {
-                continue;
-            }
-            let tile = Tile::new(
-                content,
-                index * LANE_COUNT..rows.len(),
-                record_bytes,
-                anchor,
-            );
-            let tile = Tile {
-                mask: tile.mask & mask,
-                tag: leaves.len() as u32 - 1,
-                ..tile
+        }
+        let segment = &rescorer.segments[list.segment as usize];
+        for row in scanned_rows.add_rows(segment, list.list, rows.clone()) {
+            let index = row - rows.start;
+            let get_bit = |masks: &[u32]| {
+                masks[(index / LEAF_ROW_COUNT) as usize] >> (index % LEAF_ROW_COUNT) & 1
             };
-            if tile.mask != 0 {
-                row_count += u64::from(tile.mask.count_ones());
-                record_count += u64::from(tile.record_count);
-                tiles.push(tile);
+            if leaf_masks.map(get_bit) != Some(0) {
+                samples.push((list.segment, content, index as usize));
             }
         }
     }
-    statistics.scanned_row_count += row_count;
-    statistics.scanned_bytes += record_count * record_bytes as u64;
+    anchors.create_reserved_anchors();
 
-    let mut limits = Vec::with_capacity(leaves.len());
-    for leaves in leaves.chunk_by(|a, b| a.1 == b.1) {
-        let limit = rescorer.pool.near_partitions.get_limit(leaves[0].1);
-        limits.resize(limits.len() + leaves.len(), limit);
-    }
+    let TileBatch {
+        record_bytes,
+        tiles,
+        leaves,
+        limits,
+    } = batch;
     let mut rows = Vec::with_capacity(tiles.len());
-    rescorer.query.model.kernels.scan_tiles(
+    let [row_count, record_count] = rescorer.query.model.kernels.scan_tiles(
         &anchors.get_row_queries(),
         &tiles,
         bound,
@@ -238,16 +282,10 @@ fn scan_ranges<'a>(
         MARGIN_SHARE,
         &mut rows,
     );
-
-    for (&((list, rows, _), start), content) in selected.iter().zip(&contents) {
-        let segment = &rescorer.segments[list.segment as usize];
-        let masks = start.map(|start| &masks[start as usize..]);
-        for row in scanned_rows.add_rows(segment, list.list, rows.clone()) {
-            let index = (row - rows.start) as usize;
-            if masks.is_none_or(|masks| masks[index / 64] >> (index % 64) & 1 != 0) {
-                scanned_rows.push_sample(list.segment, anchors.format.get_row_word(content, index));
-            }
-        }
+    statistics.scanned_row_count += row_count;
+    statistics.scanned_bytes += record_count * record_bytes as u64;
+    for (segment, content, index) in samples {
+        scanned_rows.push_sample(segment, format.get_row_word(content, index));
     }
 
     let first_leaf = rescorer.pool.number_leaves(leaves.len());
@@ -262,14 +300,14 @@ fn scan_ranges<'a>(
     };
 
     // A filter tests the rows of one segment together, perhaps with one read.
-    rows.sort_by_key(get_segment);
+    if rescorer.segments.len() > 1 {
+        rows.sort_by_key(get_segment);
+    }
     let mut candidates = Vec::with_capacity(rows.len());
     for rows in rows.chunk_by(|a, b| get_segment(a) == get_segment(b)) {
         let segment = &rescorer.segments[get_segment(&rows[0]) as usize];
         let found = rows.iter().map(create_candidate);
-        if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY
-            && list_ranges[0].0.file.prefilter.is_none()
-        {
+        if segment.rows.selectivity() < MAX_FILTER_FIRST_SELECTIVITY && !has_prefilter {
             let addresses = segment.select_rows(found.clone().map(|it| it.row))?;
             candidates.extend(
                 found

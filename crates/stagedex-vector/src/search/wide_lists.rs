@@ -4,6 +4,7 @@
 //! a larger cosine, all dense partitions precede a wide one that has better rows, and an appended list can be
 //! far wider than its partition. The rounds then find nothing, so the stopping rule cannot notice.
 
+use foldhash::HashMap;
 use stagedex_core::Result;
 
 use super::leaf_queue::LeafQueue;
@@ -11,7 +12,7 @@ use super::prepared_query::DOT_COSINES;
 use super::rescore::Rescorer;
 use super::scan::scan_best_leaves;
 use crate::item::Item;
-use crate::model::get_centroid_bytes;
+use crate::model::get_routing_centroid_bytes;
 
 /// The order is about right for radii of up to this many times the median of the probed partitions.
 const MIN_RADIUS_RATIO: f32 = 1.25;
@@ -27,16 +28,17 @@ pub fn probe_wide_lists(
 ) -> Result<()> {
     let (query, segments, bound) = (rescorer.query, rescorer.segments, rescorer.pool.bound);
     let get_radius = |partition: u32| query.model.header.squared_radii[partition as usize].sqrt();
-    let compute_cosine = |partition, radius: f32| {
-        (query.compute_centroid_distance(partition) - bound) / radius.max(f32::MIN_POSITIVE)
-    };
+    let compute_cosine = |distance, radius: f32| (distance - bound) / radius.max(f32::MIN_POSITIVE);
     let min_radius = MIN_RADIUS_RATIO * compute_median(probed, get_radius);
-    let max_cosine = compute_median(probed, |it| compute_cosine(it, get_radius(it)));
+    let max_cosine = compute_median(probed, |it| {
+        compute_cosine(query.compute_centroid_distance(it), get_radius(it))
+    });
     let mut is_unprobed = vec![true; query.model.partition_count()];
     for &partition in probed {
         is_unprobed[partition as usize] = false;
     }
-    let (mut lists, mut compared_count) = (Vec::new(), 0);
+    // Small segments have lists in the same partitions. The routing space suffices, as it does for the order.
+    let (mut lists, mut distances, mut buffer) = (Vec::new(), HashMap::default(), Vec::new());
     for (index, segment) in (0..).zip(segments) {
         // Up to its own cosine, the order ranks the wide partitions of the build early enough.
         if !segment.is_appended() && max_cosine <= DOT_COSINES[0] {
@@ -51,8 +53,10 @@ pub fn probe_wide_lists(
                 radius = radius.max(list.max_radius / MAX_RADIUS_RATIO);
             }
             if radius > min_radius {
-                compared_count += 1;
-                let cosine = compute_cosine(list.centroid, radius);
+                let distance = *distances.entry(list.centroid).or_insert_with(|| {
+                    query.compute_routing_distance(list.centroid as usize, &mut buffer)
+                });
+                let cosine = compute_cosine(distance, radius);
                 if cosine < max_cosine {
                     lists.push((cosine, (index, list)));
                 }
@@ -60,7 +64,7 @@ pub fn probe_wide_lists(
         }
     }
     rescorer.ranking.statistics.scanned_bytes +=
-        compared_count * get_centroid_bytes(query.model.shape) as u64;
+        (distances.len() * get_routing_centroid_bytes(query.model.shape)) as u64;
     lists.sort_by_key(|&(cosine, _)| Item::new(cosine, 0));
     let lists = Vec::from_iter(lists.into_iter().take(probed.len()).map(|(_, list)| list));
     let mut queue = LeafQueue::default();

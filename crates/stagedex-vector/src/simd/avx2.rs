@@ -83,14 +83,15 @@ impl Simd for Avx2 {
         fn shift_right(a: Integers, bit_count: i32) -> Integers {
             map_halves!(a => _mm256_srlv_epi32(a, _mm256_set1_epi32(bit_count)))
         }
+        fn shift_right_signed(a: Integers, bit_count: i32) -> Integers {
+            map_halves!(a => _mm256_srav_epi32(a, _mm256_set1_epi32(bit_count)))
+        }
         fn convert_to_floats(a: Integers) -> Floats { map_halves!(a => _mm256_cvtepi32_ps(a)) }
         fn round_to_bytes(a: Floats) -> [i8; 16] {
             let integers = map_halves!(a => _mm256_cvtps_epi32(a));
-            let words = map_halves!(integers => _mm_packs_epi32(
-                _mm256_castsi256_si128(integers),
-                _mm256_extracti128_si256::<1>(integers),
-            ));
-            cast(_mm_packs_epi16(words[0], words[1]))
+            let words = _mm256_packs_epi32(integers[0], integers[1]);
+            let bytes = _mm_packs_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256::<1>(words));
+            cast(_mm_shuffle_epi32::<0b11_01_10_00>(bytes))
         }
         fn widen_bytes(bytes: [i8; 16]) -> Floats {
             let halves: [i64; 2] = cast(bytes);

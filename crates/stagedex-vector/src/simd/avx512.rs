@@ -63,6 +63,9 @@ impl Simd for Avx512 {
         fn shift_right(a: __m512i, bit_count: i32) -> __m512i {
             _mm512_srlv_epi32(a, _mm512_set1_epi32(bit_count))
         }
+        fn shift_right_signed(a: __m512i, bit_count: i32) -> __m512i {
+            _mm512_srav_epi32(a, _mm512_set1_epi32(bit_count))
+        }
         fn convert_to_floats(a: __m512i) -> __m512 { _mm512_cvtepi32_ps(a) }
         fn round_to_bytes(a: __m512) -> [i8; 16] {
             cast(_mm512_cvtsepi32_epi8(_mm512_cvtps_epi32(a)))

@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use bytemuck::Pod;
-use stagedex_core::prefetch_value;
+use stagedex_core::{prefetch_offset, prefetch_value};
 
 /// Implements methods of [`Simd`] whose bodies call intrinsics.
 #[cfg(target_arch = "x86_64")]
@@ -88,6 +88,8 @@ pub trait Simd: Copy {
     fn shift_left(self, a: Self::Integers, bit_count: i32) -> Self::Integers;
     /// Shifts in zeros.
     fn shift_right(self, a: Self::Integers, bit_count: i32) -> Self::Integers;
+    /// Shifts in the sign.
+    fn shift_right_signed(self, a: Self::Integers, bit_count: i32) -> Self::Integers;
     fn convert_to_floats(self, a: Self::Integers) -> Self::Floats;
     /// Rounds to the nearest integer and saturates to the range of `i8`.
     fn round_to_bytes(self, a: Self::Floats) -> [i8; LANE_COUNT];
@@ -221,8 +223,11 @@ pub(crate) use define_kernel;
 /// Starts loading `values` into the processor's cache.
 #[inline(always)]
 pub fn prefetch<T: Pod>(values: &[T]) {
-    let lines = bytemuck::cast_slice::<T, u8>(values).iter().step_by(64);
-    lines.for_each(prefetch_value);
+    let (bytes, mut offset) = (bytemuck::cast_slice::<T, u8>(values), 0);
+    while offset < bytes.len() {
+        prefetch_offset(bytes, offset);
+        offset += 64;
+    }
 }
 
 /// Like [`prefetch`], for bytes that may start anywhere in a cache line and so reach one more.

@@ -45,6 +45,7 @@ impl Simd for Portable {
         fn shift_left(a: Integers, bit_count: i32) -> Integers = |i| a[i] << bit_count;
         fn shift_right(a: Integers, bit_count: i32) -> Integers =
             |i| (a[i] as u32 >> bit_count) as i32;
+        fn shift_right_signed(a: Integers, bit_count: i32) -> Integers = |i| a[i] >> bit_count;
         fn convert_to_floats(a: Integers) -> Lanes = |i| a[i] as f32;
         fn round_to_bytes(a: Lanes) -> [i8; LANE_COUNT] = |i| a[i].round_ties_even() as i8;
         fn widen_bytes(bytes: [i8; LANE_COUNT]) -> Lanes = |i| f32::from(bytes[i]);
