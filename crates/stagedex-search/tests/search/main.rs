@@ -18,3 +18,4 @@ mod text_sources;
 mod vector_copies;
 mod vector_fixture;
 mod vector_recall;
+mod zero_vector;

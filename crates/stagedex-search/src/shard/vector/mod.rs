@@ -1,5 +1,7 @@
 //! Vector search through an index's segments, and an exact scan of the rows that they do not cover.
 
+mod zero_vector;
+
 use std::sync::Arc;
 
 use stagedex_core::{FragmentSlice, Result, RowAddress};
@@ -9,6 +11,7 @@ use stagedex_vector::{
     estimate_exact_nanoseconds, find_copies, get_code_filter, list_hit_codes, search_segments,
 };
 
+use self::zero_vector::list_zero_product_hits;
 use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
@@ -33,6 +36,11 @@ pub(super) fn search_vectors<'a>(
             .is_none_or(|it| it.contains(&shard.shard_index))
     };
     for shard in shards.iter().filter(is_searched) {
+        if let Some(hits) = list_zero_product_hits(context, shard, plan)? {
+            candidates.hits.extend(hits);
+            keep_lowest_hits(&mut candidates.hits, plan.query.limit);
+            continue;
+        }
         let mut hits = scan_uncovered_rows(context, shard, plan)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
         if let Some(position) = plan.index_position {

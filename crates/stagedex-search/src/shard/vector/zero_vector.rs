@@ -1,0 +1,53 @@
+//! Under dot, all rows tie for the zero vector, so its hits are the smallest keys that have a vector.
+
+use stagedex_core::{Metric, Result};
+use stagedex_index::{AllRows, Hit, RowSource};
+use stagedex_scalar::create_slices;
+use stagedex_vector::ExactSearch;
+
+use crate::plan::VectorPlan;
+use crate::shard::key_order::list_smallest_keys;
+use crate::shard::selection::ShardSelection;
+use crate::shard::task_context::TaskContext;
+
+/// Each attempt lists this many times the keys of the one before.
+const KEY_COUNT_GROWTH: usize = 8;
+/// Bounds the keys that are held because their rows have a null vector.
+const MAX_EXTRA_KEY_COUNT: usize = 1 << 16;
+
+/// Returns `None` for any other query, and if the smallest keys have too many null vectors.
+pub(super) fn list_zero_product_hits(
+    context: &TaskContext<'_>,
+    shard: &ShardSelection<'_>,
+    plan: &VectorPlan,
+) -> Result<Option<Vec<Hit>>> {
+    let query = &plan.query;
+    if plan.metric != Metric::Dot || plan.index_position.is_none() || !query.is_zero_vector() {
+        return Ok(None);
+    }
+    let (manifest, mut key_count) = (context.snapshot.manifest(), query.limit.max(1));
+    while key_count <= query.limit + MAX_EXTRA_KEY_COUNT {
+        let rows = list_smallest_keys(context, std::slice::from_ref(shard), key_count)?;
+        let (mut addresses, mut slices) =
+            (Vec::from_iter(rows.iter().map(|it| it.address)), Vec::new());
+        addresses.sort_unstable();
+        for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
+            if let Some(fragment) = manifest.find_fragment(group[0].fragment_id()) {
+                slices.extend(create_slices(fragment, group.iter().map(|it| it.offset())));
+            }
+        }
+        let mut search = ExactSearch::new(&query.vector, plan.metric, query.limit)?;
+        let columns = [plan.column.as_str(), &manifest.schema.key];
+        context
+            .point_rows
+            .scan_rows(&slices, &columns, &mut |batch| {
+                search.add_batch(&batch, &AllRows)
+            })?;
+        let hits = search.finish();
+        if hits.len() == query.limit || rows.len() < key_count {
+            return Ok(Some(hits));
+        }
+        key_count *= KEY_COUNT_GROWTH;
+    }
+    Ok(None)
+}
