@@ -271,7 +271,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H109 | A lasting answer counts as an endless outage | Open | |
 | H110 | A cancelled step leaves things behind | Open | |
 | H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
-| H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md) |
+| H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md), [2](h112-zero-vector.md) |
 | H113 | Writes fail or slow a large `replace` | Fixed | [1](h113-replace-at-full-size.md) |
 | H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
 | H115 | Each commit costs a query node time for all files | Fixed | [1](h115-commit-plans-all-files.md) |

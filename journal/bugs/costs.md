@@ -14,7 +14,7 @@ Release 0.5.0 (76a6d2c7) and 01af90f3 ran job-768 at 5,000 queries a second alte
 
 An earlier comparison, of 2aff3351, had commits after 55.1, 35.3 and 25.0 s for 0.5.0, and 43.5, 33.1 and 31.4 s for the new code. Its host was contended in the first pair, in which the new code refused 4,637 queries with 429, and 0.5.0 none.
 
-An independent test by a model found two larger costs of that fix. After six small appends of longer rows, a `dot` query reads 4.8 times the bytes of 0.5.0 for the same recall, probably in `wide_lists.rs`; the median of 994 measurements is 1.09 times. With 90% of the rows deleted, or an unindexed `LIKE`, a search tests about 9 times the rows, in about twice the CPU time. Each bug's file has its other costs.
+An independent test by a model found two larger costs of that fix. After six small appends of longer rows, a `dot` query reads 4.8 times the bytes of 0.5.0 for the same recall, probably in `wide_lists.rs`; the median of 994 measurements is 1.09 times. With 90% of the rows deleted, or an unindexed `LIKE`, a search tests about 9 times the rows, in about twice the CPU time. The first is [now 2.2 times](../vector-fair-rounds.md#the-cost-of-wide-lists) on a similar table, and [a search takes 10 to 20% less time](../vector-search-instructions.md). Each bug's file has its other costs.
 
 ## 0.4.0
 
