@@ -449,7 +449,8 @@ fn tiles_give_the_scores_of_their_definition() {
                 code_length: codes.len(),
             };
             let (mut scores, mut rows) = (Default::default(), Vec::new());
-            kernels.score_tiles(&queries, &tiles, 1.0, &mut scores);
+            let whole_tile = Tile::new(&content, 0..records.len(), format.record_bytes, 0);
+            kernels.score_tiles(&queries, &[whole_tile], 1.0, &mut scores);
             let [scores, estimates] = scores;
             for (&score, &expected) in scores.iter().zip(&expected) {
                 assert_near(score, expected, 1e-3);
