@@ -31,6 +31,7 @@ impl Scheduler {
         if self.builds.is_empty() {
             // Ticks are rare without builds, and the gap must not look like a pause of the leader.
             self.last_tick_at = now;
+            self.beaten_backup_count = 0;
         }
         let key = self.next_build_key;
         self.next_build_key += 1;

@@ -73,7 +73,7 @@ impl Scheduler {
     fn choose_winner(&mut self, lease: LeaseId, output: TaskOutput) {
         self.end_lease(lease, AttemptOutcome::Accepted);
         let attempt = &self.attempts[&lease];
-        let key = attempt.get_task_key();
+        let (key, is_transfer_backup) = (attempt.get_task_key(), attempt.is_transfer_backup);
         let build = &self.builds[&key.build];
         let accepted = AcceptedAttempt {
             attempt: attempt.id,
@@ -85,7 +85,11 @@ impl Scheduler {
         let task = self.get_started_task(key).expect("the lease was valid");
         task.has_winner = true;
         for loser in task.leases.clone() {
+            self.beaten_backup_count += u32::from(self.attempts[&loser].is_transfer_backup);
             self.revoke_lease(loser, AttemptOutcome::Cancelled);
+        }
+        if is_transfer_backup {
+            self.beaten_backup_count = 0;
         }
     }
 

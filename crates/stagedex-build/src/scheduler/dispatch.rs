@@ -28,6 +28,8 @@ const MIN_SPECULATION_LIMIT: u64 = 4;
 
 /// A backup repeats its task's reads and uploads, which report no progress and are slow whenever the
 /// store is busy. An attempt that is in one gets a backup only below this smaller fraction.
+/// Such backups rarely win if a server is slow, and then slow it further. So each that loses halves
+/// their number, down to one, until one wins.
 const TRANSFER_BACKUP_THREAD_DIVISOR: u64 = 50;
 
 /// A deferred build runs only while no conflicting build has progressed for this long. Its work is
@@ -252,6 +254,7 @@ impl Scheduler {
             progressed_at: self.now,
             times: None,
             is_revoked: false,
+            is_transfer_backup: false,
             initial_counts: self.disconnect_counts,
         };
         self.occupy_slot(&attempt, heartbeat_interval);
@@ -272,17 +275,33 @@ impl Scheduler {
             .filter(|task| task.leases.len() > 1)
             .map(|task| self.list_responsive_attempts(task).skip(1).count())
             .sum();
+        let attempts = self.attempts.values();
+        let mut transfer_backup_count = attempts
+            .filter(|it| it.is_transfer_backup && !it.is_revoked && self.is_responsive(it.worker))
+            .count() as u64;
+        let max_transfer_backup_count = transfer_limit
+            .unbounded_shr(self.beaten_backup_count)
+            .max(1);
         let leases: Vec<LeaseId> = self.attempts.keys().copied().collect();
         for lease in leases {
             if backup_count as u64 >= limit {
                 return;
             }
             let attempt = &self.attempts[&lease];
-            if attempt.progress.is_transferring && backup_count as u64 >= transfer_limit {
+            let is_transferring = attempt.progress.is_transferring;
+            if is_transferring
+                && (backup_count as u64 >= transfer_limit
+                    || transfer_backup_count >= max_transfer_backup_count)
+            {
                 continue;
             }
             if let Some(Placement::Found(worker)) = self.place_backup(attempt) {
+                let backup_lease = self.next_lease_id;
                 self.grant_lease(attempt.get_task_key(), attempt.priority, worker);
+                self.attempts
+                    .entry(backup_lease)
+                    .and_modify(|backup| backup.is_transfer_backup = is_transferring);
+                transfer_backup_count += u64::from(is_transferring);
                 backup_count += 1;
             }
         }

@@ -141,6 +141,8 @@ struct Attempt {
     times: Option<AttemptTimes>,
     /// Whether the lease ended, although the worker has not yet finished the attempt.
     is_revoked: bool,
+    /// Whether this is the backup of an attempt that was reading or uploading.
+    is_transfer_backup: bool,
     /// [`Scheduler::disconnect_counts`] at `started_at`.
     initial_counts: DisconnectCounts,
 }
@@ -170,6 +172,8 @@ pub struct Scheduler {
     /// Tasks to make ready again, by time.
     delayed_tasks: BTreeSet<(Duration, TaskKey)>,
     slot_counts: SlotCounts,
+    /// The transfer backups that other attempts have beaten since one was last accepted.
+    beaten_backup_count: u32,
     /// In the order of their times.
     pending_losses: VecDeque<PendingLoss>,
     disconnect_counts: DisconnectCounts,
@@ -199,6 +203,7 @@ impl Scheduler {
             ready_tasks: Default::default(),
             delayed_tasks: BTreeSet::new(),
             slot_counts: SlotCounts::default(),
+            beaten_backup_count: 0,
             pending_losses: VecDeque::new(),
             disconnect_counts: DisconnectCounts::default(),
             isolations: BTreeMap::new(),

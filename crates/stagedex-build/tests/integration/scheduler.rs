@@ -337,26 +337,48 @@ fn conflicting_build_gets_a_tenth_of_the_threads_while_the_earlier_build_stalls(
     }
 }
 
+/// Lets two seconds pass, in which the workers respond and no attempt progresses.
+fn send_heartbeats_without_progress(harness: &mut Harness, is_transferring: bool) {
+    for _ in 0..40 {
+        for (worker, lease) in &harness.leases {
+            let progress = AttemptProgress {
+                counter: 0,
+                is_transferring,
+            };
+            let progress = vec![(lease.attempt.lease, progress)];
+            let heartbeat = WorkerMessage::Heartbeat { progress };
+            harness
+                .scheduler
+                .handle_message(harness.now, *worker, heartbeat);
+        }
+        harness.advance_time(1);
+    }
+}
+
 #[test]
 fn attempts_that_wait_for_the_store_get_fewer_backups() {
     for (is_transferring, expected_count) in [(false, 50), (true, 10)] {
         let mut harness = Harness::new(&[MEMORY_BYTES; 500], vec![create_task(0, 0..0, 1); 100]);
-        for _ in 0..40 {
-            for (worker, lease) in &harness.leases {
-                let progress = AttemptProgress {
-                    counter: 0,
-                    is_transferring,
-                };
-                let progress = vec![(lease.attempt.lease, progress)];
-                let heartbeat = WorkerMessage::Heartbeat { progress };
-                harness
-                    .scheduler
-                    .handle_message(harness.now, *worker, heartbeat);
-            }
-            harness.advance_time(1);
-        }
+        send_heartbeats_without_progress(&mut harness, is_transferring);
         assert_eq!(harness.leases.len() - 100, expected_count);
     }
+}
+
+#[test]
+fn backups_of_transfers_become_rare_while_they_lose_and_return_once_one_wins() {
+    let mut harness = Harness::new(&[MEMORY_BYTES; 500], vec![create_task(0, 0..0, 1); 100]);
+    send_heartbeats_without_progress(&mut harness, true);
+    // The ten originals that have a backup finish first, and then their cancelled backups.
+    for position in [[0; 10], [90; 10]].concat() {
+        harness.finish_lease(position, Ok(()));
+    }
+    send_heartbeats_without_progress(&mut harness, true);
+    assert_eq!(harness.leases.len(), 90 + 1);
+    for position in [90, 0] {
+        harness.finish_lease(position, Ok(()));
+    }
+    send_heartbeats_without_progress(&mut harness, true);
+    assert_eq!(harness.leases.len(), 89 + 10);
 }
 
 #[test]
