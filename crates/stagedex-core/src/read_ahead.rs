@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::panic::resume_unwind;
 use std::thread::{self, ScopedJoinHandle};
 
+use crate::memory::inherit_account;
 use crate::{FileSource, Result};
 
 /// The windows that are read while one is used. They are mostly on different servers.
@@ -22,7 +23,8 @@ pub fn visit_with_read_ahead<W: Copy + Send, T: Send>(
         return Ok(());
     };
     thread::scope(|scope| {
-        let mut reads = windows.map(|window| (window, scope.spawn(move || read(window))));
+        let start_read = |window| (window, scope.spawn(inherit_account(move || read(window))));
+        let mut reads = windows.map(start_read);
         let mut started = VecDeque::from_iter(reads.by_ref().take(read_ahead_count));
         visit(first_window, read(first_window)?)?;
         loop {

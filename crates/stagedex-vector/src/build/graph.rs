@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
-use stagedex_core::{PlanRequest, READ_AHEAD_WINDOW_COUNT, Stage, TaskGraph, TaskSpec, codec};
+use stagedex_core::{PlanRequest, Stage, TaskGraph, TaskSpec, codec};
 
 use super::copy_marks::{count_hash_sections, estimate_hash_bytes};
 use super::packed_row::get_packed_bytes;
 use super::plan::{MIN_TASK_BYTES, Plan, fit_task_memory, get_input_bytes, select_shard_rows};
 use super::principal_axes::get_axis_training_bytes;
+use super::refine_scan::estimate_scan_bytes;
 use super::section_index::MAX_INDEXED_SECTION_COUNT;
 use super::shuffled_rows::RowPosition;
 use super::step::{TaskKind, TaskParameters};
@@ -97,7 +98,7 @@ fn get_fixed_bytes(plan: &Plan, kind: &TaskKind) -> u64 {
     let scratch_bytes = match kind {
         TaskKind::Partition { .. } => window_bytes + estimate_hash_bytes(plan),
         TaskKind::Shuffle | TaskKind::GroupSample if is_projected => {
-            (1 + READ_AHEAD_WINDOW_COUNT as u64) * window_bytes
+            estimate_scan_bytes(plan, window_bytes)
         }
         TaskKind::TrainTopLevel | TaskKind::Single if is_projected && plan.base.is_none() => {
             get_axis_training_bytes(plan.padded_dimension())

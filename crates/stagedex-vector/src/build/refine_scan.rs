@@ -10,12 +10,16 @@ use stagedex_core::{
 };
 use stagedex_index::RowBatch;
 
+use super::plan::Plan;
 use super::step::Step;
 use crate::refine_file::{
     REFINE_ENCODING, RefineEncoder, create_refine_request, find_refine_file, get_refine_bytes,
 };
 use crate::segment_files::REFINE_FILE_PREFIX;
 use crate::vectors::VectorColumn;
+
+/// What a scan of the table's vectors holds.
+const MAX_VECTOR_SCAN_BYTES: u64 = 40 << 20;
 
 /// Consecutive rows that one refine file has, or will have.
 struct Piece<'a> {
@@ -34,6 +38,68 @@ fn read_pieces(step: Step<'_>, pieces: &[Piece<'_>]) -> Result<Option<Vec<Bytes>
         Err(error) if matches!(error.kind, ErrorKind::DamagedFile { .. }) => Ok(None),
         contents => contents.map(Some),
     }
+}
+
+/// Encodes the vectors of `slices`. That includes deleted rows, which a restore can bring back.
+fn derive_records<'a>(
+    step: Step<'_>,
+    slices: impl Iterator<Item = &'a FragmentSlice>,
+) -> Result<Bytes> {
+    let mut slices: Vec<_> = slices.cloned().collect();
+    for slice in slices
+        .iter_mut()
+        .filter(|slice| slice.fragment.deletions.is_some())
+    {
+        Arc::make_mut(&mut slice.fragment).deletions = None;
+    }
+    let (plan, context) = (step.plan, step.context);
+    let record_bytes = get_refine_bytes(plan.padded_dimension());
+    let row_count: usize = slices.iter().map(|slice| slice.offsets.len()).sum();
+    let mut records = Vec::with_capacity(row_count * record_bytes);
+    let mut encoder = RefineEncoder::new(plan.padded_dimension());
+    context
+        .rows()
+        .scan_rows(&slices, &[&plan.column], &mut |batch| {
+            let vectors = VectorColumn::new(&batch.columns[0], Metric::L2)?;
+            for row in 0..batch.addresses.len() {
+                encoder.append_record(vectors.get_vector(row), &mut records);
+            }
+            context.report_progress()
+        })?;
+    if records.len() != row_count * record_bytes {
+        return Err(Error::internal(format!(
+            "a scan returned fewer than its {row_count} rows"
+        )));
+    }
+    Ok(records.into())
+}
+
+/// The records of one window.
+struct WindowRecords {
+    /// The result of [`read_pieces`].
+    stored: Option<Vec<Bytes>>,
+    /// Those of all pieces without a file.
+    derived: Bytes,
+}
+
+impl WindowRecords {
+    fn read(step: Step<'_>, pieces: &[Piece<'_>]) -> Result<Self> {
+        let missing = pieces.iter().filter(|piece| piece.file.is_none());
+        Ok(Self {
+            stored: read_pieces(step, pieces)?,
+            derived: derive_records(step, missing.map(|piece| &piece.slice))?,
+        })
+    }
+}
+
+/// Returns the memory of the windows of a scan, and of the vectors that it reads on another thread.
+pub fn estimate_scan_bytes(plan: &Plan, window_bytes: u64) -> u64 {
+    let stored_bytes = (1 + READ_AHEAD_WINDOW_COUNT as u64) * window_bytes;
+    if plan.refined_row_count == plan.row_count {
+        return stored_bytes;
+    }
+    let vector_bytes = MAX_VECTOR_SCAN_BYTES.min(size_of::<f32>() as u64 * window_bytes);
+    stored_bytes.max(2 * window_bytes + vector_bytes)
 }
 
 pub struct RefineScan<'a> {
@@ -62,24 +128,29 @@ impl<'a> RefineScan<'a> {
         let (step, record_bytes) = (self.step, self.record_bytes);
         let pieces = self.split_slices(slices);
         let count_bytes = |piece: &Piece<'_>| (piece.slice.offsets.len() * record_bytes) as u64;
+        // Deriving a window also takes a scan's memory.
+        let needs_derivation = pieces.iter().any(|piece| piece.file.is_none());
         visit_with_read_ahead(
             step.context.files(),
             split_by_bytes(&pieces, step.plan.window_bytes, count_bytes),
-            READ_AHEAD_WINDOW_COUNT,
-            |window| read_pieces(step, window),
-            |window, stored| self.scan_window(window, stored, columns, &mut visit),
+            if needs_derivation {
+                1
+            } else {
+                READ_AHEAD_WINDOW_COUNT
+            },
+            |window| WindowRecords::read(step, window),
+            |window, records| self.scan_window(window, records, columns, &mut visit),
         )
     }
 
-    /// `stored` is the result of [`read_pieces`].
     fn scan_window(
         &mut self,
         pieces: &[Piece<'_>],
-        stored: Option<Vec<Bytes>>,
+        records: WindowRecords,
         columns: &[&str],
         visit: &mut impl FnMut(&RowBatch, &[&[u8]]) -> Result<()>,
     ) -> Result<()> {
-        let (contents, record_bytes) = (self.complete_records(pieces, stored)?, self.record_bytes);
+        let (contents, record_bytes) = (self.complete_records(pieces, records)?, self.record_bytes);
         let slices: Vec<_> = pieces.iter().map(|piece| piece.slice.clone()).collect();
         let (rows, mut index) = (self.step.context.rows(), 0);
         rows.scan_rows(&slices, columns, &mut |batch| {
@@ -124,11 +195,9 @@ impl<'a> RefineScan<'a> {
     fn complete_records(
         &mut self,
         pieces: &[Piece<'_>],
-        stored: Option<Vec<Bytes>>,
+        records: WindowRecords,
     ) -> Result<Vec<Bytes>> {
-        let missing = pieces.iter().filter(|piece| piece.file.is_none());
-        let mut derived = self.derive_records(missing.map(|piece| &piece.slice))?;
-        let mut stored = stored.map(Vec::into_iter);
+        let (mut stored, mut derived) = (records.stored.map(Vec::into_iter), records.derived);
         let load_piece = |piece: &Piece<'_>| {
             let Some(file) = piece.file else {
                 let records = derived.split_to(piece.slice.offsets.len() * self.record_bytes);
@@ -152,9 +221,9 @@ impl<'a> RefineScan<'a> {
         let (fragment, offsets) = (piece.slice.fragment.clone(), file.offsets.clone());
         if self.needs_file(fragment.id, &offsets) {
             let slice = FragmentSlice { fragment, offsets };
-            self.write_file(&slice, self.derive_records([&slice].into_iter())?)?;
+            self.write_file(&slice, derive_records(self.step, [&slice].into_iter())?)?;
         }
-        self.derive_records([&piece.slice].into_iter())
+        derive_records(self.step, [&piece.slice].into_iter())
     }
 
     fn needs_file(&self, fragment_id: FragmentId, offsets: &Range<u32>) -> bool {
@@ -163,36 +232,6 @@ impl<'a> RefineScan<'a> {
         self.written_files
             .as_ref()
             .is_some_and(|files| files.iter().all(is_other))
-    }
-
-    /// Encodes the vectors of `slices`. That includes deleted rows, which a restore can bring back.
-    fn derive_records<'b>(&self, slices: impl Iterator<Item = &'b FragmentSlice>) -> Result<Bytes> {
-        let mut slices: Vec<_> = slices.cloned().collect();
-        for slice in slices
-            .iter_mut()
-            .filter(|slice| slice.fragment.deletions.is_some())
-        {
-            Arc::make_mut(&mut slice.fragment).deletions = None;
-        }
-        let (plan, context) = (self.step.plan, self.step.context);
-        let row_count: usize = slices.iter().map(|slice| slice.offsets.len()).sum();
-        let mut records = Vec::with_capacity(row_count * self.record_bytes);
-        let mut encoder = RefineEncoder::new(plan.padded_dimension());
-        context
-            .rows()
-            .scan_rows(&slices, &[&plan.column], &mut |batch| {
-                let vectors = VectorColumn::new(&batch.columns[0], Metric::L2)?;
-                for row in 0..batch.addresses.len() {
-                    encoder.append_record(vectors.get_vector(row), &mut records);
-                }
-                context.report_progress()
-            })?;
-        if records.len() != row_count * self.record_bytes {
-            return Err(Error::internal(format!(
-                "a scan returned fewer than its {row_count} rows"
-            )));
-        }
-        Ok(records.into())
     }
 
     fn write_file(&mut self, slice: &FragmentSlice, records: Bytes) -> Result<()> {
