@@ -263,10 +263,10 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Open | |
-| H104 | The wait before a commit covers the wrong files | Open | |
+| H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Open | |
 | H106 | Clients do not leave a paused node | Open | |
-| H107 | Placement unloads what is being queried | Open | |
+| H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |
 | H108 | A nearly full file store blocks a drop | Open | |
 | H109 | A lasting answer counts as an endless outage | Open | |
 | H110 | A cancelled step leaves things behind | Open | |
@@ -276,8 +276,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H114 | Appends and merges stall a build | Fixed | [1](h114-merges-starve-builds.md), [2](h114-model-read-from-one-object.md), [3](h114-quadratic-merges-beside-a-build.md) |
 | H115 | Each commit costs a query node time for all files | Fixed | [1](h115-commit-plans-all-files.md) |
 | H116 | A new leader reads every version before cleanup | Fixed | [1](h116-new-leader-reads-every-version.md) |
-| H117 | A rebuild with appends overloads the tier | Open | |
-| H118 | An ejection overloads the other nodes | Open | |
+| H117 | A rebuild with appends overloads the tier | Partly fixed | [1](h117-rebuild-unloads-what-queries-need.md), [2](../rebuild-under-load.md) |
+| H118 | An ejection overloads the other nodes | Partly fixed | [1](h118-ejection-removes-capacity.md) |
 | H119 | A failed log write ends its task | Fixed | [1](h119-failed-log-write.md) |
 | H120 | A 400 of the token service fails builds and queries | Open | [1](h120-token-service-error.md) |
 | H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
@@ -285,6 +285,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
 | H124 | The head grows while an append is staged | Fixed | [1](h124-head-grows-while-staged.md) |
 | H125 | A rolling restart of many workers fails a build | Fixed | [1](h125-rolling-restart-fails-a-build.md) |
+| H126 | Full nodes exchange their only replicas | Fixed | [1](h126-full-nodes-swap-replicas.md) |
+| H127 | A slow cache disk of an only owner refuses queries | Open | [1](h126-full-nodes-swap-replicas.md#h127) |
 | H128 | A commit waits for late and repeated filter codes | Fixed | [1](h128-filter-codes-after-the-last-task.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |

@@ -10,13 +10,14 @@ use crate::term::Term;
 
 /// The shortest time between two announcements, each of which lists all files so far.
 pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Announcer<'a> {
     term: &'a Term,
     scope: &'a BuildScope,
     publication: Option<Box<dyn Publication>>,
     announced_change: Option<Change>,
-    /// The end of `max_publish_wait`, which all waits of the build share.
+    /// The end of `max_publish_wait`, which all waits of the build share. A wait for capacity restarts it.
     deadline: Option<Duration>,
     is_staged: bool,
 }
@@ -35,7 +36,11 @@ impl<'a> Announcer<'a> {
 
     fn get_publication(&mut self) -> &dyn Publication {
         let (publisher, scope) = (&self.term.options.publisher, self.scope);
-        let start = || publisher.start_publication(&scope.table, scope.transaction);
+        let start = || {
+            let publication = publisher.start_publication(&scope.table, scope.transaction);
+            publication.defer_displacement();
+            publication
+        };
         let publication = &**self.publication.get_or_insert_with(start);
         publication.set_staged(self.is_staged);
         publication
@@ -64,14 +69,32 @@ impl<'a> Announcer<'a> {
             options,
             ..
         } = self.term;
-        let now = environment.now();
-        let deadline = *self
-            .deadline
-            .get_or_insert(now + options.settings.max_publish_wait);
+        let (now, timeout) = (environment.now(), options.settings.max_publish_wait);
         self.announced_change = None;
-        let preparation = self.get_publication().prepare_change(change);
-        if now < deadline {
-            return preparation.await;
+        self.get_publication();
+        let deadline = self.deadline.get_or_insert(now + timeout);
+        let publication = self
+            .publication
+            .as_ref()
+            .expect("get_publication has started it");
+        let mut preparation = publication.prepare_change(change);
+        if now < *deadline {
+            let BuildScope { table, transaction } = self.scope;
+            loop {
+                if options
+                    .publisher
+                    .describe_capacity_wait(table, *transaction)
+                    .is_some()
+                {
+                    *deadline = environment.now() + timeout;
+                }
+                if let Some(result) = environment
+                    .timeout(CAPACITY_CHECK_INTERVAL, &mut preparation)
+                    .await
+                {
+                    return result;
+                }
+            }
         }
         environment
             .timeout(ANNOUNCEMENT_INTERVAL, preparation)

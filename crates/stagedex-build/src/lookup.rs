@@ -9,7 +9,7 @@ use stagedex_table::{TableState, TransactionId, TransactionState};
 
 use crate::supervisor::fence_table;
 use crate::term::Term;
-use crate::{BuildStatus, BuildTimeline};
+use crate::{BuildState, BuildStatus, BuildTimeline};
 
 /// A request queues behind a swap that waits for the store. After this time, it bypasses the queue.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -60,7 +60,12 @@ pub(crate) async fn get_timeline(
 }
 
 pub(crate) fn describe_build(term: &Term, table: &str, state: &TransactionState) -> BuildStatus {
-    BuildStatus::new(state, term.get_progress(table, state.transaction().id))
+    let id = state.transaction().id;
+    let mut status = BuildStatus::new(state, term.get_progress(table, id));
+    if status.state == BuildState::Running {
+        status.wait_reason = term.options.publisher.describe_capacity_wait(table, id);
+    }
+    status
 }
 
 /// Returns the build's transaction. If it is open, waits until its log is replayed, so that its

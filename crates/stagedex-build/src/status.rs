@@ -58,6 +58,9 @@ pub struct BuildStatus {
     pub submission_time_ms: Option<u64>,
     /// The leader's clock when the build was first staged; null unless it was.
     pub staging_time_ms: Option<u64>,
+    /// Set while a complete build waits because the query tier lacks the capacity to load it.
+    #[serde(default)]
+    pub wait_reason: Option<String>,
 }
 
 impl BuildStatus {
@@ -104,6 +107,7 @@ impl BuildStatus {
             base_version: transaction.base.map_or(0, |base| base.id.number),
             committed_version: committed.map(|committed| committed.version.number),
             error,
+            wait_reason: None,
             stages: progress.stages,
             attempt_count: progress.counters.granted_count,
             rejected_attempt_count: progress.counters.rejected_count,

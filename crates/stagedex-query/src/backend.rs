@@ -105,6 +105,9 @@ impl Backend for SearchBackend {
             spill_bytes: resource.resident_file().map(|file| file.content_length),
             is_derived: resource.is_derived(),
             is_vector_column: resource.is_vector_column(),
+            column_key: resource
+                .find_column()
+                .map(|it| stagedex_tier::compute_column_key(snapshot.table(), it)),
             load_order: resource.get_load_order(),
             source: resource,
         };

@@ -384,6 +384,7 @@ impl QueryEngine {
                         result_bytes: cost.result_bytes,
                         ..Cost::default()
                     };
+                    session.record_read_columns(task.list_columns());
                     let results = session.run_task(task, &shard_indexes, task_cost).await?;
                     state.lock().1 = results;
                 }

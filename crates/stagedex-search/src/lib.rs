@@ -41,6 +41,7 @@ mod searcher;
 mod shard;
 mod snapshot;
 mod task;
+mod task_columns;
 mod text_plan;
 mod text_ranking;
 mod vector_key;

@@ -138,6 +138,16 @@ impl Resource {
         class << 64 | u128::from(size_bytes)
     }
 
+    /// Returns the name of the one column that it holds, or that it is computed from.
+    pub fn find_column(&self) -> Option<&str> {
+        match &self.content {
+            Content::Fragment(_, Some((schema, index)))
+            | Content::ColumnValues(_, schema, index) => Some(&schema.columns[*index].name),
+            Content::RowBuckets(source) => Some(&source.column),
+            _ => None,
+        }
+    }
+
     pub fn is_vector_column(&self) -> bool {
         matches!(&self.content, Content::Fragment(_, Some((schema, index)))
             if matches!(schema.columns[*index].column_type, ColumnType::Vector { .. }))

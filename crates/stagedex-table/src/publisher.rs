@@ -40,6 +40,11 @@ pub trait Publisher: Send + Sync + 'static {
 
     fn choose_shard_count(&self, demand: &TableDemand) -> u32;
 
+    /// Says why `transaction` waits, while the tier lacks the capacity to load it.
+    fn describe_capacity_wait(&self, _table: &str, _transaction: TransactionId) -> Option<String> {
+        None
+    }
+
     /// The leader calls it after every swap that made a new latest version, with the difference to
     /// the previous one. It must not block.
     fn push_manifest(&self, table: &str, version: VersionRecord, delta: ManifestDelta);
@@ -58,6 +63,10 @@ pub trait Publication: Send + Sync {
 
     /// While it is set, later announcements take only the room that the served version leaves.
     fn set_staged(&self, _is_staged: bool) {}
+
+    /// Lets later announcements unload what queries use only once the tier's load allows it. Until then,
+    /// [`Self::prepare_change`] waits without a timeout.
+    fn defer_displacement(&self) {}
 
     /// Announces the whole change and waits until the tier can serve it, or for `max_publish_wait`.
     /// Fails only with `DamagedFile`. It may be called again.

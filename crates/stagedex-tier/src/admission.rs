@@ -302,6 +302,9 @@ impl Queue {
         meter
             .job_times
             .record_job(&job.table, job.cost, time, job.estimate_time());
+        if self.class != JobClass::Cold {
+            meter.thread_usage.record_job(&job.table, time);
+        }
         match state.running_counts.get_mut(&job.table) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(state.running_counts.remove(&job.table)),
@@ -393,6 +396,17 @@ impl Admission {
     pub fn measure_utilization(&self) -> f64 {
         let busy_count: f64 = self.measure_thread_counts().iter().sum();
         (busy_count / self.cheap.thread_count as f64).min(1.0)
+    }
+
+    /// Returns the mean number of threads that jobs of `table`, or of all tables, used in the last few
+    /// seconds.
+    pub(crate) fn measure_busy_threads(&self, table: Option<&str>) -> f64 {
+        let now = self.cheap.environment.now();
+        let measure = |queue: &Queue| {
+            let usage = &mut queue.state.lock().meter.thread_usage;
+            usage.measure_thread_count(table, now)
+        };
+        (measure(&self.cheap) + measure(&self.expensive)).min(self.cheap.thread_count as f64)
     }
 
     /// Returns the numbers of jobs that have ended, and of those that have failed.

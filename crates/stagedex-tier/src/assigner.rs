@@ -12,12 +12,12 @@ use stagedex_storage::{ObjectVersion, WriteOutcome};
 
 use crate::assignment::{AssignedShard, AssignedTable, Assignment, Resharding, ShardSize};
 use crate::backend::Backend;
-use crate::catalog::{TableViews, View};
+use crate::catalog::{TableViews, View, has_rebuilt_index};
 use crate::node::{MIN_HEALTHY_DURATION, Node};
 use crate::ownership::TierView;
 use crate::peers::POLL_DURATION;
 use crate::placement::{Member, place_shards};
-use crate::protocol::{NodeKey, Request};
+use crate::protocol::{NodeKey, Request, ShardState};
 use crate::resource_group::measure_shard;
 
 /// Sizes are measured this often. Other changes have an effect at once.
@@ -327,12 +327,17 @@ fn collect_members<B: Backend>(node: &Node<B>) -> BTreeMap<NodeKey, Member> {
         if let Some(status) = peer.get_status()
             && members.get(&peer.key).is_none_or(|it| !it.is_available)
         {
+            let loaded = status
+                .served_shards
+                .iter()
+                .filter(|(_, state)| **state != ShardState::PartlyLoaded);
             let member = Member {
                 capacity: status.capacity,
                 is_available: peer.is_available(),
                 needs_substitute: status.diagnosis.needs_substitute,
                 is_only_slow: status.diagnosis.is_only_slow(),
                 zone: peer.address.zone.clone(),
+                loaded_shards: loaded.map(|(shard, _)| shard.clone()).collect(),
             };
             members.insert(peer.key, member);
         }
@@ -413,7 +418,12 @@ fn list_layouts<B: Backend>(
 ) -> Vec<Vec<AssignedShard>> {
     let mut views_by_count = BTreeMap::<u32, Vec<_>>::new();
     for (revision, view) in views.iterate_views() {
-        if view.is_needed(is_queried) {
+        // Its owners make room for it themselves, once the load allows that; see `crate::eviction`.
+        let is_replacing = views.committed.as_ref().is_some_and(|served| {
+            view.shard_count == served.shard_count
+                && has_rebuilt_index(&view.manifest, &served.manifest)
+        });
+        if view.is_needed(is_queried) && !is_replacing {
             views_by_count
                 .entry(view.shard_count)
                 .or_default()

@@ -39,6 +39,8 @@ pub struct Resource<S> {
     pub is_derived: bool,
     /// Whether it is a vector column. As a [`ResourceKind::Column`], it is placed after all others.
     pub is_vector_column: bool,
+    /// See [`crate::compute_column_key`]. `None` unless it is of one column.
+    pub column_key: Option<u64>,
     /// The resources of a shard get room and start loading in ascending order of this.
     pub load_order: u128,
     pub source: S,

@@ -52,6 +52,8 @@ pub(crate) struct View<B: Backend> {
     pub is_partial: bool,
     /// Whether its commit waits for a client, so that it must displace nothing that is served.
     pub is_staged: bool,
+    /// See [`ChangeFlags::defers_displacement`]. Only a view that replaces an index has it.
+    pub defers_displacement: bool,
     pub manifest: Arc<Manifest>,
     backend: Arc<B>,
     group_cache: Arc<Mutex<GroupCache<B::Source>>>,
@@ -68,7 +70,7 @@ impl<B: Backend> View<B> {
 
     /// Whether the view is a commit that waits only for the tier.
     pub fn is_final(&self) -> bool {
-        !self.is_partial && !self.is_staged
+        !self.is_partial && !self.is_staged && !self.defers_displacement
     }
 
     pub fn get_resources(&self, shard_index: u32) -> &ResourceGroups<B::Source> {
@@ -88,6 +90,14 @@ impl<B: Backend> View<B> {
     ) -> ShardSize {
         *self.shards[shard_index as usize].size.get_or_init(measure)
     }
+}
+
+/// Whether `new` has one of the indexes of `old` from another build.
+pub(crate) fn has_rebuilt_index(new: &Manifest, old: &Manifest) -> bool {
+    old.indexes.iter().any(|old| {
+        let mut indexes = new.indexes.iter();
+        indexes.any(|new| new.spec.name == old.spec.name && new.build_id != old.build_id)
+    })
 }
 
 /// One table at one moment.
@@ -358,6 +368,7 @@ impl<B: Backend> Table<B> {
             shard_count,
             is_partial: flags.is_partial,
             is_staged: flags.is_staged,
+            defers_displacement: flags.defers_displacement,
             manifest,
             backend,
             group_cache: self.group_cache.clone(),
@@ -408,7 +419,7 @@ impl<B: Backend> Table<B> {
         let Some(base) = views.committed.as_ref().map(|view| &view.manifest) else {
             return views;
         };
-        for ((transaction, revision), content, flags, preview) in announcements {
+        for ((transaction, revision), content, mut flags, preview) in announcements {
             // The push of a commit can overtake the end of its announcement.
             if base.indexes.iter().any(|it| it.build_id == transaction) {
                 continue;
@@ -419,7 +430,10 @@ impl<B: Backend> Table<B> {
                     self.open_view(manifest, ChangeFlags::default())
                 }
                 (_, AnnouncedContent::Change(change)) => {
-                    self.open_view(base.preview_change(transaction, &change).into(), flags)
+                    let manifest = base.preview_change(transaction, &change);
+                    // The commit of a first or a further index frees no room, so a wait gains nothing.
+                    flags.defers_displacement &= has_rebuilt_index(&manifest, base);
+                    self.open_view(manifest.into(), flags)
                 }
             };
             let mut state = self.state.lock();

@@ -4,6 +4,7 @@
 //! one. Only [`Health::Down`] is the observer's own finding.
 
 use std::collections::BTreeSet;
+use std::f64::consts::SQRT_2;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +12,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::Backend;
 use crate::node::{MIN_HEALTHY_DURATION, Node};
+use crate::peer::Peer;
 use crate::peers::POLL_DURATION;
 use crate::protocol::NodeStatus;
-use crate::usage::JobTimes;
+use crate::usage::{JobTimes, MAX_PREDICTED_UTILIZATION};
 
 /// The longest that a view of a head may be old, or an operation of the local disk may be pending.
 pub(crate) const MAX_IO_DELAY: Duration = Duration::from_secs(3);
 /// A sample is slow if its jobs took this many times as long as those of most other replicas.
 const MAX_SLOWDOWN: f64 = 2.0;
+/// Receiving, planning and merging take about a fifth of a query's CPU time, and cannot be passed to a
+/// replica. So a node that is slower than this cannot serve its share of a busy tier's clients.
+const MAX_ENTRY_SLOWDOWN: f64 = 8.0;
+/// An ejected slow node returns once the others are expected to be busier than this.
+const RETURN_UTILIZATION: f64 = 0.9;
 const MIN_SAMPLE_JOB_COUNT: u64 = 16;
 /// This many more bad than good samples start an impairment, so that one stall does not.
 const BAD_SAMPLE_COUNT: u32 = 4;
@@ -105,6 +112,14 @@ impl Hysteresis {
         self.score = score.min(BAD_SAMPLE_COUNT.pow(2));
         self.is_active = self.score >= if self.is_active { 1 } else { BAD_SAMPLE_COUNT };
     }
+
+    /// The sample is bad if most of `slowdowns` exceed `max_slowdown`.
+    fn record_slowdowns(&mut self, slowdowns: &[f64], max_slowdown: f64) {
+        // A node near the limit must not alternate between the two states.
+        let factor = max_slowdown / if self.is_active { SQRT_2 } else { 1.0 };
+        let faster_count = slowdowns.iter().filter(|&&it| it > factor).count();
+        self.record_sample(2 * faster_count > slowdowns.len());
+    }
 }
 
 /// Whether the healthy ones of `others` have at least half of the threads that accept queries.
@@ -120,11 +135,27 @@ fn can_eject(own: &NodeStatus, others: &[Arc<NodeStatus>]) -> bool {
     healthy_count >= degraded_count
 }
 
+/// Returns the utilization at which the healthy ones of `others` would do the work of all nodes.
+fn predict_utilization(own_busy_count: f64, others: &[Arc<Peer>]) -> f64 {
+    let (mut busy_count, mut thread_count) = (own_busy_count / MAX_SLOWDOWN, 0);
+    for peer in others {
+        let status = peer.get_status().unwrap_or_default();
+        let is_slow = status.diagnosis.has_impairment(Impairment::Slow);
+        busy_count += peer.get_busy_thread_count() / if is_slow { MAX_SLOWDOWN } else { 1.0 };
+        if status.is_ready && status.diagnosis.impairments.is_empty() {
+            thread_count += status.capacity.thread_count;
+        }
+    }
+    busy_count / thread_count.max(1) as f64
+}
+
 #[derive(Default)]
 pub(crate) struct HealthMonitor {
     /// When the current sample of jobs began, and the node's counts of jobs then.
     sample_start: (Duration, [u64; 2]),
     slowness: Hysteresis,
+    /// See [`MAX_ENTRY_SLOWDOWN`].
+    entry_slowness: Hysteresis,
     errors: Hysteresis,
     load_stall_time: Option<Duration>,
     ejection_time: Option<Duration>,
@@ -154,12 +185,24 @@ impl HealthMonitor {
         let list_others = || {
             let mut peers = node.peers.list_live_peers();
             peers.retain(|peer| peer.key != node.own_peer.key && peer.is_available());
-            Vec::from_iter(peers.iter().filter_map(|peer| peer.get_status()))
+            peers
+        };
+        let own_busy_count = node.admission.measure_busy_threads(None);
+        let is_dispensable = |others: Vec<Arc<Peer>>| {
+            let max_utilization = match self.ejection_time {
+                Some(_) => RETURN_UTILIZATION,
+                None => MAX_PREDICTED_UTILIZATION,
+            };
+            let is_needed = impairments.iter().eq(&[Impairment::Slow])
+                && !self.entry_slowness.is_active
+                && predict_utilization(own_busy_count, &others) > max_utilization;
+            let statuses = Vec::from_iter(others.iter().filter_map(|peer| peer.get_status()));
+            !is_needed && can_eject(&own, &statuses)
         };
         // A node serves stale versions only while it is registered.
         let can_serve =
             !impairments.contains(&Impairment::Store) || node.peers.is_known_to_leader();
-        let is_ejected = !can_serve || (!impairments.is_empty() && can_eject(&own, &list_others()));
+        let is_ejected = !can_serve || (!impairments.is_empty() && is_dispensable(list_others()));
         self.ejection_time = is_ejected.then(|| self.ejection_time.unwrap_or(now));
         if impairments != own.diagnosis.impairments {
             tracing::warn!(
@@ -185,18 +228,12 @@ impl HealthMonitor {
             let job_times = node.admission.take_job_times();
             let slowdowns = list_slowdowns(node, &job_times);
             node.own_peer.set_job_times(job_times);
-            // A node near the limit must not alternate between the two states.
-            let factor = if self.slowness.is_active {
-                MAX_SLOWDOWN.sqrt()
-            } else {
-                MAX_SLOWDOWN
-            };
-            let faster_count = slowdowns.iter().filter(|&&it| it > factor).count();
-            self.slowness
-                .record_sample(2 * faster_count > slowdowns.len());
+            self.slowness.record_slowdowns(&slowdowns, MAX_SLOWDOWN);
+            self.entry_slowness
+                .record_slowdowns(&slowdowns, MAX_ENTRY_SLOWDOWN);
         } else if now >= start_time + MIN_HEALTHY_DURATION {
             // An ejected node may get no jobs, and only jobs can show that it has recovered.
-            (self.slowness, self.errors) = Default::default();
+            (self.slowness, self.entry_slowness, self.errors) = Default::default();
             node.admission.take_job_times();
             node.own_peer.set_job_times(JobTimes::default());
         } else {

@@ -6,6 +6,7 @@
 //! | Decide whether this node is healthy | `health`, `usage` |
 //! | Map shards to nodes | `shard_count`, `assignment`, `placement`, `assigner` |
 //! | Follow versions and announcements, and load this node's share | `catalog`, `ownership`, `switchover`, `resource_group`, `load_plan`, `settled_set`, `loader`, `load_limit`, `pacing` |
+//! | Find room for a rebuild that the load can spare | `displacement`, `eviction`, `read_columns` |
 //! | Admit or refuse whole queries | `query_limit` |
 //! | Queue the jobs of one node | `admission` |
 //! | Send a task to one replica of each shard | `routing`, `session`, `failover`, `hedging` |
@@ -23,6 +24,8 @@ mod assignment;
 mod backend;
 mod catalog;
 mod description;
+mod displacement;
+mod eviction;
 mod failover;
 mod health;
 mod hedging;
@@ -42,6 +45,7 @@ mod protocol;
 mod publisher;
 mod query_limit;
 mod query_sample;
+mod read_columns;
 mod readiness;
 mod registration;
 mod resource_group;
@@ -64,6 +68,7 @@ pub use peer::Transport;
 pub use peers::{DEFAULT_TIER_DIRECTORY, Peers};
 pub use protocol::{Capacity, ShardKey, ShardState};
 pub use publisher::TierPublisher;
+pub use read_columns::compute_column_key;
 pub use resource_group::ResourceList;
 pub use session::{Session, SessionTimes};
 pub use shard_count::{ShardPlan, TierFit};

@@ -3,7 +3,7 @@
 //! What searches of the committed version need comes first, so loading a change evicts it only
 //! where other owners keep serving it; see [`Demand::may_evict_shard`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
@@ -29,21 +29,38 @@ pub(crate) struct Demand<S> {
     /// The part of `groups` that is needed and not settled, in load order. [`crate::settled_set`] sets it.
     pub resources: Vec<Arc<Resource<S>>>,
     pub includes_columns: bool,
+    /// Whether the node has loaded all that searches of the shard need, in some version.
+    pub is_served: bool,
     /// Whether its new files came with the announcement.
     pub is_attached: bool,
     /// Whether it may take the room of the other views of its shard, if it fits only without them.
     pub may_evict_shard: bool,
     /// Whether it gets only the room that all other demands leave, columns included.
     pub is_staged: bool,
+    /// Whether it gets no room that would displace one of the `read_columns` of a served shard.
+    pub spares_read_columns: bool,
+    /// The `column_key`s that queries read. They are known only during a rebuild.
+    pub read_columns: Option<Arc<BTreeSet<u64>>>,
 }
 
 impl<S> Demand<S> {
+    fn is_committed(&self) -> bool {
+        self.key.revision.is_none()
+    }
+
     /// Whether it is of an announcement, and needs exactly what `other` needs of the latest version.
     pub fn is_duplicate_of(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.groups, &other.groups)
             && (self.key.revision.is_some() && other.key.revision.is_none())
             && self.includes_columns == other.includes_columns
             && !self.may_evict_shard
+    }
+
+    /// What belongs to no single column, such as the hashes of keys, counts as read.
+    fn is_read_column(&self, resource: &Resource<S>) -> bool {
+        let is_read =
+            |keys: &Arc<BTreeSet<_>>| resource.column_key.is_none_or(|key| keys.contains(&key));
+        resource.kind == ResourceKind::Column && self.read_columns.as_ref().is_some_and(is_read)
     }
 }
 
@@ -140,8 +157,27 @@ impl LoadPlan {
         capacity: Capacity,
         find_current: FindCurrent<'_>,
     ) -> Self {
-        let is_committed = |demand: &Demand<S>| demand.key.revision.is_none();
-        let plan = Self::place_by_priority(demands, capacity, find_current, is_committed);
+        let place = |prefers_served: bool| {
+            let has_priority =
+                |it: &Demand<S>| it.is_committed() && (it.is_served || !prefers_served);
+            let spares_columns = |it: &Demand<S>| it.spares_read_columns;
+            Self::place_by_priority(
+                demands,
+                capacity,
+                find_current,
+                has_priority,
+                spares_columns,
+            )
+        };
+        let mut plan = place(false);
+        // A further shard without room must not displace a part of one that the node serves.
+        let committed = || demands.iter().filter(|it| it.is_committed());
+        let prefers_served = committed().any(|it| it.is_served)
+            && committed().any(|it| !it.is_served)
+            && !committed().all(|it| plan.has_room(it));
+        if prefers_served {
+            plan = place(true);
+        }
         let needs_eviction = |it: &Demand<S>| it.may_evict_shard && !plan.has_room(it);
         let evicting_demands = demands.iter().filter(|it| needs_eviction(it));
         let evicted_shards = Vec::from_iter(evicting_demands.map(|it| &it.key.shard));
@@ -152,10 +188,18 @@ impl LoadPlan {
             if evicted_shards.contains(&&demand.key.shard) {
                 demand.may_evict_shard
             } else {
-                is_committed(demand)
+                demand.is_committed() && (demand.is_served || !prefers_served)
             }
         };
-        let evicting_plan = Self::place_by_priority(demands, capacity, find_current, has_priority);
+        let spares_columns =
+            |it: &Demand<S>| it.spares_read_columns || evicted_shards.contains(&&it.key.shard);
+        let evicting_plan = Self::place_by_priority(
+            demands,
+            capacity,
+            find_current,
+            has_priority,
+            spares_columns,
+        );
         let mut first_demands = demands.iter().filter(|it| has_priority(it));
         if first_demands.all(|it| evicting_plan.has_room(it)) {
             evicting_plan
@@ -177,26 +221,68 @@ impl LoadPlan {
         resources.all(|it| is_optional(it) || self.placements[&it.id].is_some())
     }
 
+    /// Returns the ids of the placed resources of the read columns of `demands`. Queries of a column that
+    /// is mostly without room already read the store, so it is omitted.
+    fn list_read_resources<S>(&self, demands: &[&Demand<S>]) -> Vec<u128> {
+        let mut columns = BTreeMap::<_, (Vec<u128>, i64)>::new();
+        for demand in demands {
+            for resource in demand
+                .resources
+                .iter()
+                .filter(|it| demand.is_read_column(it))
+            {
+                let (ids, surplus_bytes) = columns.entry(resource.column_key).or_default();
+                let size_bytes = (resource.memory_bytes + resource.range_bytes) as i64;
+                let is_placed = self.placements[&resource.id].is_some();
+                ids.extend(is_placed.then_some(resource.id));
+                *surplus_bytes += if is_placed { size_bytes } else { -size_bytes };
+            }
+        }
+        let columns = columns
+            .into_values()
+            .filter(|&(_, surplus_bytes)| surplus_bytes >= 0);
+        columns.flat_map(|(ids, _)| ids).collect()
+    }
+
     /// A part of a demand serves no query, so one without priority displaces columns only if it fits.
     fn place_by_priority<S>(
         demands: &[Demand<S>],
         capacity: Capacity,
         find_current: FindCurrent<'_>,
         has_priority: impl Fn(&Demand<S>) -> bool,
+        spares_columns: impl Fn(&Demand<S>) -> bool,
     ) -> Self {
-        let plan = Self::place_demands(
-            &Vec::from_iter(demands),
-            capacity,
-            find_current,
-            &has_priority,
-        );
-        let (fitting, deferred): (Vec<_>, Vec<_>) = demands
-            .iter()
-            .partition(|it| has_priority(it) || (!it.is_staged && plan.has_room(it)));
-        if deferred.is_empty() {
-            return plan;
+        let place = |demands: &[&Demand<S>]| {
+            Self::place_demands(demands, capacity, find_current, &has_priority)
+        };
+        let mut plan = place(&Vec::from_iter(demands));
+        let (mut fitting, mut deferred) = (Vec::from_iter(demands), Vec::new());
+        // A rebuild or a further shard without room must not take that of an append.
+        for includes_changes in [false, true] {
+            let is_deferred = |it: &mut &Demand<S>| {
+                let is_change =
+                    !it.is_committed() && it.is_served && !it.is_staged && !spares_columns(it);
+                !has_priority(it)
+                    && (includes_changes || !is_change)
+                    && (it.is_staged || !plan.has_room(it))
+            };
+            let removed = Vec::from_iter(fitting.extract_if(.., is_deferred));
+            if !removed.is_empty() {
+                plan = place(&fitting);
+            }
+            deferred.extend(removed);
         }
-        let mut plan = Self::place_demands(&fitting, capacity, find_current, has_priority);
+        let is_yielding = |it: &&Demand<S>| !has_priority(it) && spares_columns(it);
+        if fitting.iter().any(is_yielding) && plan.iterate_displaced().next().is_some() {
+            let others = Vec::from_iter(fitting.iter().copied().filter(|it| !is_yielding(it)));
+            let read_ids = place(&others).list_read_resources(&others);
+            while read_ids.iter().any(|id| plan.placements[id].is_none())
+                && let Some(index) = fitting.iter().rposition(is_yielding)
+            {
+                deferred.insert(0, fitting.remove(index));
+                plan = place(&fitting);
+            }
+        }
         for demand in deferred {
             let mut resources = Vec::from_iter(demand.resources.iter().map(Arc::as_ref));
             resources
@@ -244,6 +330,7 @@ impl LoadPlan {
         for mut resources in other_columns.into_iter().chain(vector_columns) {
             resources.sort_by_key(|resource| {
                 (
+                    !demands[0].is_read_column(resource),
                     resource.is_derived,
                     resource.memory_bytes + resource.range_bytes,
                 )
@@ -308,6 +395,7 @@ mod tests {
             spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
             is_derived: false,
             is_vector_column: false,
+            column_key: None,
             load_order: 0,
             source: (),
         };
@@ -331,6 +419,9 @@ mod tests {
                 is_attached: false,
                 may_evict_shard: false,
                 is_staged: false,
+                is_served: true,
+                spares_read_columns: false,
+                read_columns: None,
             }
         };
         let capacity = Capacity {
@@ -369,6 +460,7 @@ mod tests {
             spill_bytes: (id < 2).then_some(memory_bytes),
             is_derived: id == 2,
             is_vector_column: false,
+            column_key: None,
             load_order: 0,
             source: (),
         };
@@ -392,6 +484,9 @@ mod tests {
             is_attached: false,
             may_evict_shard: false,
             is_staged: false,
+            is_served: true,
+            spares_read_columns: false,
+            read_columns: None,
         }];
         let plan = |disk_bytes| {
             let capacity = Capacity {
@@ -403,6 +498,57 @@ mod tests {
         };
         assert_eq!(plan(1000), [Memory, Spilled, Memory, Disk].map(Some));
         assert_eq!(plan(0), [Some(Memory), None, None, Some(Memory)]);
+    }
+
+    #[test]
+    fn further_shard_displaces_no_part_of_a_served_one() {
+        let create_demand = |index: u32| {
+            let create_resource = |(offset, memory_bytes, range_bytes): (u32, u64, u64)| Resource {
+                id: (2 * index + offset).into(),
+                kind: Index,
+                memory_bytes,
+                range_bytes,
+                spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
+                is_derived: false,
+                is_vector_column: false,
+                column_key: None,
+                load_order: 0,
+                source: (),
+            };
+            let shard = ShardKey {
+                table: "table".into(),
+                shard_count: 2,
+                index,
+            };
+            Demand {
+                key: DemandKey {
+                    shard,
+                    revision: None,
+                },
+                groups: Arc::default(),
+                resources: [(0, 100, 0), (1, 0, 200)]
+                    .map(create_resource)
+                    .map(Arc::new)
+                    .into(),
+                includes_columns: true,
+                is_served: index == 0,
+                is_attached: false,
+                may_evict_shard: false,
+                is_staged: false,
+                spares_read_columns: false,
+                read_columns: None,
+            }
+        };
+        let capacity = Capacity {
+            memory_bytes: 100,
+            disk_bytes: 200,
+            thread_count: 1,
+        };
+        let plan = LoadPlan::new(&[0, 1].map(create_demand), capacity, &|_| None);
+        assert_eq!(
+            list_placements(plan),
+            [Some(Memory), Some(Disk), None, None]
+        );
     }
 
     #[test]

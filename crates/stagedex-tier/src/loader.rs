@@ -41,6 +41,7 @@ pub(crate) struct DemandProgress {
     pub loading_count: usize,
     /// Those of the loading resources that no committed version needs.
     pub loading_new_count: usize,
+    pub loading_new_bytes: u64,
     pub loading_column_count: usize,
     pub loading_bytes: u64,
     pub loaded_bytes: u64,
@@ -128,6 +129,7 @@ impl<B: Backend> Entry<B> {
                 progress.loading_column_count +=
                     usize::from(self.resource().kind == ResourceKind::Column);
                 progress.loading_new_count += usize::from(!self.is_committed);
+                progress.loading_new_bytes += u64::from(!self.is_committed) * self.count_bytes();
                 progress.loading_bytes += self.count_bytes();
             } else if self.loaded.is_some() {
                 progress.loaded_bytes += self.count_bytes();
@@ -153,6 +155,7 @@ impl<B: Backend> Entry<B> {
             progress.loading_column_count -=
                 usize::from(self.resource().kind == ResourceKind::Column);
             progress.loading_new_count -= usize::from(!self.is_committed);
+            progress.loading_new_bytes -= u64::from(!self.is_committed) * self.count_bytes();
             progress.loading_bytes -= self.count_bytes();
         }
     }
@@ -180,7 +183,13 @@ impl<B: Backend> State<B> {
     fn has_demands(&self, demands: &[Demand<B::Source>]) -> bool {
         let get_identity = |demand: &Demand<_>| {
             let resources = Arc::as_ptr(&demand.groups).addr();
-            let flags = (demand.includes_columns, demand.may_evict_shard);
+            let flags = (
+                demand.includes_columns,
+                demand.may_evict_shard,
+                demand.is_served,
+                demand.spares_read_columns,
+                demand.read_columns.clone(),
+            );
             (demand.key.clone(), resources, flags)
         };
         let own = self.demands.iter().map(get_identity);
@@ -253,7 +262,12 @@ impl<B: Backend> State<B> {
         }
         let get_priority = |entry: &Entry<B>| {
             let indexes = entry.demand_indexes.iter();
-            let first_demand = indexes.map(|&i| (self.progress[i].loading_bytes, i)).min();
+            // A commit waits only for what it adds, also while the node loads the rest of the shard.
+            let count_bytes = |progress: &DemandProgress| match entry.is_committed {
+                true => progress.loading_bytes,
+                false => progress.loading_new_bytes,
+            };
+            let first_demand = indexes.map(|&i| (count_bytes(&self.progress[i]), i)).min();
             let demand_class = match first_demand {
                 Some((bytes, _)) if bytes > MAX_SMALL_DEMAND_BYTES => DemandClass::Large,
                 Some((_, index)) if self.demands[index].is_attached && !entry.is_committed => {
@@ -336,6 +350,13 @@ impl<B: Backend> Loader<B> {
         }
         if state.has_demands(&distinct_demands) && state.replan_time.is_none_or(|time| now < time) {
             return;
+        }
+        let get_read_columns = |demands: &[Demand<_>]| demands.first()?.read_columns.clone();
+        if get_read_columns(&state.demands) != get_read_columns(&distinct_demands) {
+            let State {
+                settled, entries, ..
+            } = &mut *state;
+            settled.unsettle_resources(entries);
         }
         state.demands = distinct_demands;
         self.update_plan(&mut state, now);
@@ -540,6 +561,8 @@ impl<B: Backend> Loader<B> {
                 let delay = if error.is_retryable() {
                     RETRY_DELAY
                 } else {
+                    // The store has answered, so the pause until the next attempt is no stall.
+                    entry.start_time = None;
                     FAILURE_RETRY_DELAY
                 };
                 entry.failure = Some((error, placement, now + delay));

@@ -16,6 +16,7 @@ use crate::admission::Admission;
 use crate::assignment::Assignment;
 use crate::backend::Backend;
 use crate::catalog::Catalog;
+use crate::eviction::{EvictionRoles, assign_roles};
 use crate::health::HealthMonitor;
 use crate::hedging::HedgePolicy;
 use crate::load_plan::DemandKey;
@@ -27,6 +28,7 @@ use crate::peers::Peers;
 use crate::protocol::NodeStatus;
 use crate::query_limit::QueryLimiter;
 use crate::query_sample::QuerySamples;
+use crate::read_columns::ReadColumns;
 use crate::switchover::Switchovers;
 
 /// Events start a reconciliation at once. This interval covers what changes with time alone.
@@ -44,6 +46,7 @@ pub(crate) struct Node<B: Backend> {
     pub memory: MemoryPool,
     pub admission: Admission,
     pub query_samples: QuerySamples,
+    pub read_columns: ReadColumns,
     pub query_limiter: Arc<QueryLimiter>,
     pub hedge_policy: HedgePolicy,
     pub status_lock: Mutex<()>,
@@ -122,12 +125,13 @@ impl<B: Backend> Node<B> {
             tables: self.catalog.collect_views(&assignment),
             assignment,
             statuses,
+            eviction_roles: EvictionRoles::new(),
         };
         if let Some(previous) = self.view.read().clone() {
             let (progress, now) = (self.loader.get_progress(), self.environment().now());
             switchovers.retain_served_views(&mut view, &previous, &progress, now);
+            view.eviction_roles = assign_roles(&view, &previous.eviction_roles);
         }
-        ownership.update_evictable_shards(&view);
         self.loader.record_store_health(view.is_store_healthy);
         self.loader.set_demands(ownership.list_demands(&view));
         let (progress, now) = (self.loader.get_progress(), self.environment().now());
@@ -147,6 +151,7 @@ impl<B: Backend> Node<B> {
             status.loading_shards = loading_shards;
             status.peers = addresses;
             status.queried_tables = queried_tables;
+            status.read_columns = self.read_columns.list_keys(now);
             status.served_shards = served_shards;
         });
         view.statuses.insert(view.own_key, self.get_status());

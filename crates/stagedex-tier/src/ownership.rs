@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use crate::assignment::Assignment;
 use crate::backend::Backend;
-use crate::catalog::TableViews;
+use crate::catalog::{TableViews, View, has_rebuilt_index};
+use crate::eviction::{EvictionRole, EvictionRoles};
 use crate::health::Health;
 use crate::load_plan::{Demand, DemandKey};
 use crate::loader::{DemandProgress, UNLOAD_DELAY};
@@ -25,6 +26,7 @@ pub(crate) struct TierView<B: Backend> {
     pub tables: BTreeMap<Arc<str>, TableViews<B>>,
     /// Of the nodes that are not down, this one included.
     pub statuses: BTreeMap<NodeKey, Arc<NodeStatus>>,
+    pub eviction_roles: EvictionRoles,
 }
 
 pub(crate) fn collect_statuses(peers: &[Arc<Peer>]) -> BTreeMap<NodeKey, Arc<NodeStatus>> {
@@ -60,13 +62,13 @@ impl<B: Backend> TierView<B> {
         })
     }
 
-    /// Returns the first half of the live owners of `shard`, if this node is in the second half.
-    fn list_preceding_owners(&self, shard: &ShardKey) -> Option<Vec<&Arc<NodeStatus>>> {
-        let owners = self.assignment.find_owners(shard)?.iter();
-        let owners = Vec::from_iter(owners.filter_map(|key| self.statuses.get_key_value(key)));
-        let (first, second) = owners.split_at(owners.len() / 2);
-        (!first.is_empty() && second.iter().any(|(key, _)| **key == self.own_key))
-            .then(|| first.iter().map(|&(_, status)| status).collect())
+    /// Returns the columns that queries of any node read, while a rebuild could displace them.
+    fn collect_read_columns(&self) -> Option<Arc<BTreeSet<u64>>> {
+        let mut announced = self.tables.values().flat_map(|it| it.announced.values());
+        let is_rebuilding =
+            !self.eviction_roles.is_empty() || announced.any(|it| it.defers_displacement);
+        let keys = self.statuses.values().flat_map(|it| &it.read_columns);
+        is_rebuilding.then(|| Arc::new(keys.copied().collect()))
     }
 
     /// Whether the first read of the table has succeeded, or keeps failing on a healthy store.
@@ -75,14 +77,17 @@ impl<B: Backend> TierView<B> {
             || (self.is_store_healthy && views.follow_duration >= MIN_HEALTHY_DURATION)
     }
 
-    /// Whether this node's share, and one replica of every assigned shard, has finished loading.
+    /// Whether this node's share, and what searches need of one replica of every assigned shard, has finished loading.
     pub fn is_ready(&self) -> bool {
         let is_shard_ready = |shard: ShardKey| match self.assignment.find_owners(&shard) {
             Some(owners) if owners.contains(&self.own_key) => {
                 self.is_served_by(&shard, &self.own_key)
             }
             Some(owners) if owners.is_empty() => true,
-            _ => self.statuses.keys().any(|it| self.is_served_by(&shard, it)),
+            _ => self
+                .statuses
+                .values()
+                .any(|it| it.served_shards.contains_key(&shard)),
         };
         self.assignment.nodes.contains(&self.own_key)
             && self.assignment.tables.iter().all(|table| {
@@ -128,36 +133,9 @@ struct HeldShard {
 #[derive(Default)]
 pub(crate) struct Ownership {
     held_shards: BTreeMap<ShardKey, HeldShard>,
-    /// The shards whose rebuild may evict their committed version here, since other owners serve it.
-    evictable_shards: BTreeSet<ShardKey>,
 }
 
 impl Ownership {
-    /// A shard becomes evictable when its rebuild is complete. It stays so during catch-up rounds, which
-    /// make the announcement partial, and while the other owners briefly lag behind a commit.
-    /// A node that cannot read the head probably cannot load the rebuild, so it starts no eviction.
-    pub fn update_evictable_shards<B: Backend>(&mut self, tier: &TierView<B>) {
-        let previous_shards = std::mem::take(&mut self.evictable_shards);
-        for (table, views) in &tier.tables {
-            let announced = views.announced.values();
-            for view in announced.filter(|view| views.is_rebuild_in_place(view)) {
-                let is_evictable = |shard: &ShardKey| {
-                    let was_evictable = previous_shards.contains(shard);
-                    let is_serving = |it: &&Arc<NodeStatus>| match it.served_shards.get(shard) {
-                        Some(&state) => state != ShardState::PartlyLoaded,
-                        None => was_evictable && it.is_ready,
-                    };
-                    (was_evictable || (view.is_final() && !views.is_stale))
-                        && !view.is_staged
-                        && (tier.list_preceding_owners(shard))
-                            .is_some_and(|owners| owners.iter().all(is_serving))
-                };
-                let shards = iterate_shards(table, view.shard_count);
-                self.evictable_shards.extend(shards.filter(is_evictable));
-            }
-        }
-    }
-
     /// Returns what to load, in order of priority: a node keeps what it serves.
     pub fn list_demands<B: Backend>(&self, tier: &TierView<B>) -> Vec<Demand<B::Source>> {
         let is_owned = |shard: &ShardKey| {
@@ -165,24 +143,39 @@ impl Ownership {
             owners.is_some_and(|owners| owners.contains(&tier.own_key))
                 || (self.held_shards.contains_key(shard) && tier.needs_handover(shard))
         };
-        let mut demands = Vec::new();
+        let (mut demands, read_columns) = (Vec::new(), tier.collect_read_columns());
+        let find_role = |shard: &ShardKey| tier.eviction_roles.get(shard).copied();
         for table in &tier.assignment.tables {
             let (views, start) = (tier.tables.get(&table.name), demands.len());
             let is_attached =
                 |revision| views.is_some_and(|it| it.attached_revisions.contains(&revision));
             let is_rebuild = |view| views.is_some_and(|it| it.is_rebuild_in_place(view));
+            let served = views.and_then(|it| it.committed.as_ref());
+            let replaces_index = |view: &View<B>| {
+                served.is_some_and(|it| has_rebuilt_index(&view.manifest, &it.manifest))
+            };
             let views = views.iter().flat_map(|views| views.iterate_views());
             for (revision, view) in views.filter(|(_, view)| view.is_needed(table.is_queried)) {
                 let shards = iterate_shards(&table.name, view.shard_count).filter(is_owned);
-                demands.extend(shards.map(|shard| Demand {
-                    groups: view.get_resources(shard.index).clone(),
-                    resources: Vec::new(),
-                    may_evict_shard: self.evictable_shards.contains(&shard) && is_rebuild(view),
-                    key: DemandKey { shard, revision },
-                    is_staged: view.is_staged,
-                    // Without queries, a commit need not wait for columns.
-                    includes_columns: table.is_queried || revision.is_none(),
-                    is_attached: revision.is_some_and(is_attached),
+                demands.extend(shards.map(|shard| {
+                    Demand {
+                        groups: view.get_resources(shard.index).clone(),
+                        resources: Vec::new(),
+                        may_evict_shard: find_role(&shard) == Some(EvictionRole::Evictor)
+                            && is_rebuild(view),
+                        spares_read_columns: view.defers_displacement
+                            || (find_role(&shard).is_some() && replaces_index(view)),
+                        read_columns: read_columns.clone(),
+                        is_served: self
+                            .held_shards
+                            .get(&shard)
+                            .is_some_and(|it| it.state == ShardState::Loaded),
+                        key: DemandKey { shard, revision },
+                        is_staged: view.is_staged,
+                        // Without queries, a commit need not wait for columns.
+                        includes_columns: table.is_queried || revision.is_none(),
+                        is_attached: revision.is_some_and(is_attached),
+                    }
                 }));
             }
             demands[start..].sort_by_key(|it| !self.held_shards.contains_key(&it.key.shard));

@@ -55,6 +55,7 @@ struct State {
     load: LoadReport,
     load_time: Duration,
     job_times: JobTimes,
+    busy_thread_count: f64,
 }
 
 pub(crate) struct Peer {
@@ -214,6 +215,15 @@ impl Peer {
 
     pub fn set_job_times(&self, job_times: JobTimes) {
         self.state.lock().job_times = job_times;
+    }
+
+    /// Returns the node's last [`crate::Admission::measure_busy_threads`].
+    pub fn get_busy_thread_count(&self) -> f64 {
+        self.state.lock().busy_thread_count
+    }
+
+    pub fn set_busy_thread_count(&self, count: f64) {
+        self.state.lock().busy_thread_count = count;
     }
 
     /// Records that a request that was sent at `send_time` is still unanswered.

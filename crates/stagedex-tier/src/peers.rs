@@ -14,7 +14,7 @@ use futures::future::{RemoteHandle, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use stagedex_core::{Result, SharedEnvironment};
 use stagedex_storage::{ObjectInfo, Store};
-use stagedex_table::Settings;
+use stagedex_table::{Settings, TransactionId};
 use tokio::sync::Notify;
 
 use crate::health::Health;
@@ -43,6 +43,8 @@ pub struct Peers {
     pub(crate) store: Store,
     pub(crate) directory: String,
     pub(crate) metrics: TierMetrics,
+    /// For each of this process's commits that waits for capacity, the utilization that it would cause.
+    pub(crate) capacity_waits: Mutex<BTreeMap<(Arc<str>, TransactionId), f64>>,
     /// Notified when a node's status or health changes.
     pub(crate) changed: Notify,
     /// When the last write of this node's record expires. `None` once the node has deregistered.
@@ -80,6 +82,7 @@ impl Peers {
             store: store.with_retry_timeout(ISOLATED_LISTING_INTERVAL),
             directory: directory.into(),
             metrics: TierMetrics::default(),
+            capacity_waits: Mutex::default(),
             changed: Notify::new(),
             registration_deadline: Mutex::new(Some(Duration::ZERO)),
             unreadable_record_times: Mutex::default(),
@@ -269,6 +272,7 @@ impl Peers {
         if let Some(Ok(response)) = &response {
             peer.set_job_times(response.job_times.clone());
             peer.record_load(response.load);
+            peer.set_busy_thread_count(response.busy_thread_count);
         }
         match &response {
             Some(Ok(PollResponse {

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use self::resharding::{LayoutRole, find_role, place_successors};
 use crate::assignment::{AssignedShard, AssignedTable, ShardSize};
-use crate::protocol::{Capacity, NodeKey};
+use crate::ownership::iterate_shards;
+use crate::protocol::{Capacity, NodeKey, ShardKey};
 
 mod resharding;
 mod zones;
@@ -34,6 +35,8 @@ pub(crate) struct Member {
     /// Whether it is degraded, but serves its shards.
     pub is_only_slow: bool,
     pub zone: Option<Arc<str>>,
+    /// The shards whose searches need no store on it.
+    pub loaded_shards: BTreeSet<ShardKey>,
 }
 
 impl Member {
@@ -63,6 +66,7 @@ pub(crate) fn place_shards(tables: &mut [AssignedTable], members: &BTreeMap<Node
 
 struct Shard<'a> {
     assigned: &'a mut AssignedShard,
+    key: ShardKey,
     layout_index: usize,
     replica_count: usize,
     role: LayoutRole,
@@ -109,11 +113,13 @@ impl<'a> Placement<'a> {
                 let Some(role) = role else { continue };
                 let mut parents = parents.iter().cycle();
                 let start = placement.shards.len();
-                for assigned in layout {
+                let keys = iterate_shards(&table.name, layout.len() as u32);
+                for (assigned, key) in layout.iter_mut().zip(keys) {
                     let owners = std::mem::take(&mut assigned.owners);
                     let index = placement.shards.len();
                     placement.shards.push(Shard {
                         assigned,
+                        key,
                         layout_index: placement.layouts.len(),
                         replica_count: if role == LayoutRole::Superseded {
                             1
@@ -294,7 +300,10 @@ impl<'a> Placement<'a> {
                 let count = self.count_eligible_owners(index);
                 let is_superseded = self.shards[index].role == LayoutRole::Superseded;
                 // The last owner of a served shard keeps it, since a move would load it again.
-                (count > 1, is_superseded == (count > 1), count)
+                let is_loaded = self.members[&node]
+                    .loaded_shards
+                    .contains(&self.shards[index].key);
+                (count > 1, is_superseded == (count > 1), count, !is_loaded)
             };
             let Some(index) = removable.max_by_key(get_order) else {
                 return;

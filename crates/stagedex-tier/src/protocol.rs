@@ -75,6 +75,8 @@ pub(crate) struct NodeStatus {
     pub assignment_epoch: u64,
     pub peers: Vec<NodeAddress>,
     pub queried_tables: BTreeSet<Arc<str>>,
+    /// See [`crate::read_columns`].
+    pub read_columns: BTreeSet<u64>,
     pub served_shards: BTreeMap<ShardKey, ShardState>,
     /// The other shards of committed versions that the node owns.
     pub loading_shards: BTreeSet<ShardKey>,
@@ -137,6 +139,8 @@ pub(crate) struct PollResponse {
     /// The last sample of jobs. It changes too often to be in the status.
     pub job_times: JobTimes,
     pub load: LoadReport,
+    /// See [`crate::Admission::measure_busy_threads`].
+    pub busy_thread_count: f64,
 }
 
 /// Announces a change, or renews its announcement, and waits briefly for progress.
@@ -181,6 +185,8 @@ pub(crate) struct ChangeFlags {
     pub is_partial: bool,
     /// See [`stagedex_table::Publication::set_staged`].
     pub is_staged: bool,
+    /// Whether it must not yet displace a replica, or a column that queries read; see [`crate::displacement`].
+    pub defers_displacement: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -219,6 +225,13 @@ pub(crate) struct Progress {
     pub utilization: f64,
     /// See [`crate::catalog::Table::count_unmerged_segments`]. It is 0 unless the node is busy.
     pub unmerged_count: u32,
+    /// `utilization` over a few seconds, and the part of that which is of the change's table.
+    pub mean_utilization: f64,
+    pub table_utilization: f64,
+    /// While displacement is deferred: the indexes of the shards whose change has no room on the node.
+    pub crowded_shards: BTreeSet<u32>,
+    /// While displacement is deferred, and the shard count changes: the most owners of a served shard.
+    pub served_owner_count: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,6 +18,8 @@ use stagedex_table::{
 };
 use tokio::sync::Notify;
 
+use crate::displacement::{Displacement, check_displacement};
+use crate::health::Health;
 use crate::metrics::{GaugeGuard, create_labels};
 use crate::peer::Peer;
 use crate::peers::{POLL_DURATION, Peers};
@@ -26,7 +28,7 @@ use crate::protocol::{
 };
 use crate::query_sample::{SampleRequest, collect_sample};
 use crate::readiness::{Report, WaitReason, compute_write_delay, find_wait_reason};
-use crate::usage::StallDetector;
+use crate::usage::{MAX_PREDICTED_UTILIZATION, StallDetector};
 
 /// The assignment's writer is replaced within two lease timeouts, unless the store is unreachable.
 const MAX_ASSIGNMENT_LEASE_COUNT: u32 = 3;
@@ -70,6 +72,21 @@ impl Publisher for TierPublisher {
         })
     }
 
+    fn describe_capacity_wait(&self, table: &str, transaction: TransactionId) -> Option<String> {
+        let utilization = *self
+            .0
+            .capacity_waits
+            .lock()
+            .get(&(table.into(), transaction))?;
+        Some(format!(
+            "the query nodes have no room for the new indexes beside the served ones, and unloading \
+             replicas would raise a node's utilization to {:.0}% (limit {:.0}%); add query nodes, \
+             raise --cache-size, set --cache-dir, or wait for fewer queries",
+            100.0 * utilization,
+            100.0 * MAX_PREDICTED_UTILIZATION
+        ))
+    }
+
     fn choose_shard_count(&self, demand: &TableDemand) -> u32 {
         self.0.choose_shard_count(demand)
     }
@@ -109,6 +126,9 @@ struct Revision {
 struct State {
     attached_files: Vec<(FileRef, Bytes)>,
     is_staged: bool,
+    defers_displacement: bool,
+    /// When the commit last waited for capacity.
+    capacity_wait_time: Duration,
     revision: Option<Revision>,
     /// For the current revision, by `instance_id`.
     progress: BTreeMap<u64, Progress>,
@@ -139,6 +159,7 @@ impl Announcement {
         let flags = ChangeFlags {
             is_partial,
             is_staged: state.is_staged,
+            defers_displacement: state.defers_displacement && !state.is_staged,
         };
         let is_same = |old: &Revision| old.change == change && old.flags == flags;
         if !state.revision.as_ref().is_some_and(is_same) {
@@ -150,6 +171,70 @@ impl Announcement {
             });
             state.progress.clear();
             self.revised.notify_waiters();
+        }
+    }
+
+    /// Lets the change displace what queries use, once the tier can bear that. Returns why the commit
+    /// must wait until then, or for the nodes' next reports.
+    fn update_displacement(&self, reports: &[Report]) -> Option<WaitReason> {
+        let (state, key) = (
+            &mut *self.state.lock(),
+            (self.table.clone(), self.transaction),
+        );
+        let revision = state
+            .revision
+            .as_mut()
+            .filter(|it| it.flags.defers_displacement)?;
+        match check_displacement(reports) {
+            Displacement::Unneeded => {
+                if reports
+                    .iter()
+                    .all(|it| it.find_shards().is_some() || it.health == Health::Down)
+                {
+                    self.end_capacity_wait();
+                }
+                None
+            }
+            Displacement::Undecided => Some(WaitReason::Loading),
+            Displacement::Overloading(utilization) => {
+                self.peers.capacity_waits.lock().insert(key, utilization);
+                state.capacity_wait_time = self.peers.environment().now();
+                Some(WaitReason::Capacity)
+            }
+            Displacement::Allowed => {
+                self.end_capacity_wait();
+                (
+                    state.defers_displacement,
+                    revision.flags.defers_displacement,
+                ) = (false, false);
+                revision.id = self.peers.environment().generate_random();
+                state.progress.clear();
+                self.revised.notify_waiters();
+                Some(WaitReason::Capacity)
+            }
+        }
+    }
+
+    fn end_capacity_wait(&self) {
+        let key = (self.table.clone(), self.transaction);
+        self.peers.capacity_waits.lock().remove(&key);
+    }
+
+    /// Returns after `max_publish_wait`. A wait for capacity restarts it, because a commit without room
+    /// would send all queries to the store.
+    async fn wait_for_timeout(&self) {
+        let environment = self.peers.environment();
+        let (start_time, timeout) = (
+            environment.now(),
+            self.peers.get_settings().max_publish_wait,
+        );
+        let get_elapsed =
+            || environment.now() - start_time.max(self.state.lock().capacity_wait_time);
+        while let Some(delay) = timeout
+            .checked_sub(get_elapsed())
+            .filter(|it| !it.is_zero())
+        {
+            environment.sleep(delay).await;
         }
     }
 
@@ -317,10 +402,12 @@ impl Announcement {
                 }
             }
             let detector = detectors.entry(id).or_insert(StallDetector::new(now));
-            let diagnosis = &peer.get_status().unwrap_or_default().diagnosis;
+            let status = peer.get_status().unwrap_or_default();
+            let diagnosis = &status.diagnosis;
             Ok(Report {
                 key: peer.key,
                 health: peer.get_health(),
+                thread_count: status.capacity.thread_count,
                 is_only_slow: diagnosis.is_only_slow(),
                 is_stalled: detector.detect_stall(progress.loaded_bytes, interval, now)
                     || diagnosis.is_loading_blocked()
@@ -362,7 +449,12 @@ impl Announcement {
             let now = environment.now();
             let is_delayed = adds_row_segments
                 && now < start_time + compute_write_delay(&reports, lease_timeout);
-            let mut reason = find_wait_reason(&reports);
+            let displacement_reason = self.update_displacement(&reports);
+            if displacement_reason == Some(WaitReason::Capacity) {
+                // Nodes have nothing to load yet, so they are not stalled.
+                (detectors, slow_owner_deadline) = (BTreeMap::new(), None);
+            }
+            let mut reason = displacement_reason.or_else(|| find_wait_reason(&reports));
             if let Some(timeout) =
                 reason.and_then(|it| it.compute_timeout(now - start_time, lease_timeout))
             {
@@ -416,6 +508,10 @@ impl Publication for TierPublication {
         self.announcement.state.lock().is_staged = is_staged;
     }
 
+    fn defer_displacement(&self) {
+        self.announcement.state.lock().defers_displacement = true;
+    }
+
     async fn prepare_change(&self, change: Change) -> Result<()> {
         let Announcement { peers, table, .. } = &*self.announcement;
         let (environment, start_time) = (peers.environment(), peers.environment().now());
@@ -429,8 +525,12 @@ impl Publication for TierPublication {
         let wait = self
             .announcement
             .wait_until_ready(adds_row_segments, may_add_index);
-        let timeout = peers.get_settings().max_publish_wait;
-        let outcome = environment.timeout(timeout, wait).await.transpose()?;
+        let outcome = tokio::select! {
+            biased;
+            outcome = wait => Some(outcome?),
+            () = self.announcement.wait_for_timeout() => None,
+        };
+        self.announcement.end_capacity_wait();
         if outcome.is_none() {
             tracing::warn!(%table, "committing after --max-publish-wait; queries may be slow");
             peers.metrics.publish_timeouts.inc();
@@ -448,6 +548,7 @@ impl Publication for TierPublication {
 
 impl Drop for TierPublication {
     fn drop(&mut self) {
+        self.announcement.end_capacity_wait();
         let (announcement, state) = (&self.announcement, self.announcement.state.lock());
         if state.revision.is_some() {
             let request = Request::EndAnnouncement {

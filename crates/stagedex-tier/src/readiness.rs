@@ -22,6 +22,8 @@ pub(crate) enum WaitReason {
     /// The same, but one ready owner would get all tasks of a shard.
     SlowSecondOwner,
     Merge,
+    /// The change has room only in the place of what the queries need.
+    Capacity,
 }
 
 impl WaitReason {
@@ -41,6 +43,7 @@ impl WaitReason {
             Self::Loading => "loading",
             Self::SlowOwner | Self::SlowSecondOwner => "slow_owner",
             Self::Merge => "merge",
+            Self::Capacity => "capacity",
         }
     }
 }
@@ -49,6 +52,7 @@ impl WaitReason {
 pub(crate) struct Report {
     pub key: NodeKey,
     pub health: Health,
+    pub thread_count: usize,
     /// Whether it is degraded, but can load.
     pub is_only_slow: bool,
     /// Whether it has loaded almost nothing for a lease timeout.
@@ -57,7 +61,7 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    fn find_shards(&self) -> Option<(u64, &[ShardProgress])> {
+    pub fn find_shards(&self) -> Option<(u64, &[ShardProgress])> {
         match &self.progress.state {
             PreparationState::Assigned {
                 assignment_epoch,
@@ -151,6 +155,7 @@ mod tests {
         let create_report = |key| Report {
             key: NodeKey(key),
             health: Health::Healthy,
+            thread_count: 1,
             is_only_slow: false,
             is_stalled: false,
             progress: Progress {

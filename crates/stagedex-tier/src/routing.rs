@@ -31,9 +31,30 @@ pub(crate) enum Route {
 pub(crate) struct Attempt {
     pub peer: Arc<Peer>,
     pub route: Route,
+    /// Whether it was made for several shards.
+    pub is_grouped: bool,
 }
 
 impl Attempt {
+    fn new(peer: Arc<Peer>, route: Route) -> Self {
+        Self {
+            peer,
+            route,
+            is_grouped: false,
+        }
+    }
+
+    /// A replica declines several shards together if it lacks one, as during the switch to a rebuild.
+    /// Returns such one of `attempts`, to be repeated for each shard before the store is read.
+    pub fn find_separable(attempts: &[Self]) -> Option<Self> {
+        let is_separable = |it: &&Self| {
+            let mut repeats = attempts.iter().filter(|other| other.is_same_request(it));
+            repeats.all(|it| it.is_grouped) && !it.is_forced() && !it.peer.is_suspected()
+        };
+        let grouped = attempts.iter().find(is_separable)?;
+        Some(Self::new(grouped.peer.clone(), grouped.route))
+    }
+
     pub fn is_forced(&self) -> bool {
         self.route >= Route::Owner
     }
@@ -87,10 +108,7 @@ impl<B: Backend> Node<B> {
             let attempt = if is_best_replica
                 && own_status.served_shards.get(shard) == Some(&ShardState::Loaded)
             {
-                Attempt {
-                    peer: self.own_peer.clone(),
-                    route: Route::Replica(ShardState::Loaded),
-                }
+                Attempt::new(self.own_peer.clone(), Route::Replica(ShardState::Loaded))
             } else {
                 let replicas = replicas.get_or_insert_with(|| self.list_replicas(shards));
                 let is_preferred = |peer: &Arc<Peer>| {
@@ -104,7 +122,10 @@ impl<B: Backend> Node<B> {
             };
             let group = groups.iter_mut().find(|it| it.0.is_same_request(&attempt));
             match group {
-                Some((_, shards)) => shards.push(shard.clone()),
+                Some((attempt, shards)) => {
+                    attempt.is_grouped = true;
+                    shards.push(shard.clone());
+                }
                 None => groups.push((attempt, vec![shard.clone()])),
             }
         }
@@ -186,7 +207,7 @@ impl<B: Backend> Node<B> {
                       find_route: &dyn Fn(&Candidate) -> Option<Route>| {
             let attempts = candidates.iter().filter_map(|candidate| {
                 let (route, peer) = (find_route(candidate)?, candidate.peer.clone());
-                Some((candidate, Some(Attempt { peer, route }).filter(is_new)?))
+                Some((candidate, Some(Attempt::new(peer, route)).filter(is_new)?))
             });
             let has_zone_replica = attempts
                 .clone()
@@ -260,7 +281,7 @@ impl<B: Backend> Node<B> {
         };
         let choose_local = || {
             let (peer, route) = (self.own_peer.clone(), Route::Local);
-            Some(Attempt { peer, route }).filter(is_new)
+            Some(Attempt::new(peer, route)).filter(is_new)
         };
         choose(replicas, &choose_replica)
             .or_else(choose_owner)

@@ -1,5 +1,6 @@
 //! Answers the requests of other processes.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use tokio::sync::OnceCell;
 
 use crate::backend::Backend;
 use crate::catalog::{AnnouncedContent, Table};
+use crate::eviction::EvictionRole;
 use crate::load_plan::DemandKey;
 use crate::node::Node;
 use crate::ownership::iterate_shards;
@@ -108,6 +110,7 @@ impl<B: Backend> Node<B> {
         PollResponse {
             status: find_new(),
             job_times: self.own_peer.get_job_times(),
+            busy_thread_count: self.admission.measure_busy_threads(None),
             load: self.admission.report_load(),
         }
     }
@@ -147,8 +150,18 @@ impl<B: Backend> Node<B> {
         let environment = self.environment();
         environment.timeout(POLL_DURATION, wait_for_progress).await;
         let utilization = self.admission.measure_utilization();
+        let thread_count = self.get_status().capacity.thread_count as f64;
+        let measure_utilization = |table| self.admission.measure_busy_threads(table) / thread_count;
+        let state = self.get_preparation_state(&table, revision);
+        let (crowded_shards, served_owner_count) = self
+            .describe_displacement(&table, revision)
+            .unwrap_or_default();
         Ok(Some(Progress {
-            state: self.get_preparation_state(&table, revision),
+            state,
+            mean_utilization: measure_utilization(None),
+            table_utilization: measure_utilization(Some(&table.name)),
+            crowded_shards,
+            served_owner_count,
             loaded_bytes: self.loader.count_loaded_bytes(),
             utilization,
             unmerged_count: if utilization > MAX_UTILIZATION {
@@ -157,6 +170,37 @@ impl<B: Backend> Node<B> {
                 0
             },
         }))
+    }
+
+    /// Returns [`Progress::crowded_shards`] and [`Progress::served_owner_count`].
+    fn describe_displacement(
+        &self,
+        table: &Table<B>,
+        revision: u64,
+    ) -> Option<(BTreeSet<u32>, Option<usize>)> {
+        let preview = table
+            .find_preview(revision)
+            .filter(|it| it.defers_displacement)?;
+        let assignment = self.view.read().as_ref()?.assignment.clone();
+        let assigned = assignment.find_table(&table.name)?;
+        let resharding = assigned.find_resharding_to(preview.shard_count);
+        let served = resharding.and_then(|it| assigned.find_layout(it.served_shard_count));
+        let owner_counts = served.into_iter().flatten().map(|shard| shard.owners.len());
+        let progress = self.loader.get_progress();
+        let list_incomplete = |revision| {
+            let incomplete = progress.iter().filter(|(key, it)| {
+                key.shard.table == table.name
+                    && key.revision == revision
+                    && it.is_search_resource_missing
+            });
+            BTreeSet::from_iter(incomplete.map(|(key, _)| key.shard.index))
+        };
+        // A node that already reads the store for searches has no replica to lose.
+        let mut crowded_shards = list_incomplete(Some(revision));
+        if !list_incomplete(None).is_empty() {
+            crowded_shards.clear();
+        }
+        Some((crowded_shards, owner_counts.max()))
     }
 
     async fn resolve_change(&self, table: &str, change: Change) -> Result<AnnouncedContent> {
@@ -178,6 +222,10 @@ impl<B: Backend> Node<B> {
         let Some(tier) = self.view.read().clone() else {
             return PreparationState::Unknown;
         };
+        let views = tier.tables.get(&table.name);
+        if !views.is_some_and(|it| it.announced.contains_key(&revision)) {
+            return PreparationState::Unknown;
+        }
         let assignment = &tier.assignment;
         let assigned = assignment.find_table(&table.name);
         if !preview.is_needed(assigned.is_some_and(|table| table.is_queried)) {
@@ -199,9 +247,12 @@ impl<B: Backend> Node<B> {
             if let Some(error) = progress.and_then(|progress| progress.damage.clone()) {
                 return PreparationState::Damaged(error);
             }
+            let awaits_eviction = tier.eviction_roles.get(&shard) == Some(&EvictionRole::Pending)
+                && progress.is_some_and(|it| it.is_search_resource_missing);
             shards.push(ShardProgress {
                 owners: assigned.owners.clone(),
-                has_change: progress.is_some_and(|progress| progress.loading_new_count == 0),
+                has_change: progress.is_some_and(|it| it.loading_new_count == 0)
+                    && !awaits_eviction,
                 is_ready: progress.is_some_and(|progress| progress.loading_count == 0),
                 loses_replica: progress.is_some_and(|it| it.is_search_resource_missing)
                     && committed.is_some_and(|it| !it.is_search_resource_missing),

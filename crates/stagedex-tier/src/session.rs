@@ -103,6 +103,14 @@ impl<B: Backend> Session<B> {
         self.table.record_query();
     }
 
+    /// Keeps a rebuild from displacing `columns`, which the query reads.
+    pub fn record_read_columns<'a>(&self, columns: impl IntoIterator<Item = &'a str>) {
+        let (read_columns, now) = (&self.node.read_columns, self.node.environment().now());
+        for column in columns {
+            read_columns.record_read(&self.table.name, column, now);
+        }
+    }
+
     /// Offers an answered query's `vector` to the sample of `column`.
     pub fn record_query_vector(&self, column: &str, vector: &[u8]) {
         let (now, incarnation) = (self.node.environment().now(), self.version.id.incarnation);
@@ -319,7 +327,14 @@ impl<B: Backend> Session<B> {
             self.node.environment().timeout(delay, pin!(failure)).await;
         });
         run_with_fallback(run, timeout, |error| {
-            let groups = self.route_shards(call, &shards, &attempts)?;
+            let mut groups = self.route_shards(call, &shards, &attempts)?;
+            if error.is_some_and(|error| error.kind == ErrorKind::NotCached)
+                && let Some(separable) = Attempt::find_separable(&attempts)
+            {
+                let forced = Vec::from_iter(groups.extract_if(.., |(it, _)| it.is_forced()));
+                let shards = forced.into_iter().flat_map(|(_, shards)| shards);
+                groups.extend(shards.map(|shard| (separable.clone(), vec![shard])));
+            }
             // One more replica may have room. Reading from the store would deepen an overload.
             let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
             (!is_refused || (earlier_attempts.is_empty() && is_warm(&groups, &attempt))).then(

@@ -119,9 +119,14 @@ impl<S, T> SettledSet<S, T> {
             if self.is_within_margin(&plan, demands) {
                 return plan;
             }
-            let settled = std::mem::replace(self, Self::new(self.capacity)).resources;
-            entries.extend(settled.into_iter().map(|(id, it)| (id, it.entry)));
+            self.unsettle_resources(entries);
         }
+    }
+
+    /// Moves all resources to `entries`, so that the next plan is a full one.
+    pub fn unsettle_resources(&mut self, entries: &mut ResourceMap<T>) {
+        let settled = std::mem::replace(self, Self::new(self.capacity)).resources;
+        entries.extend(settled.into_iter().map(|(id, it)| (id, it.entry)));
     }
 
     /// Takes those of `entries` that may settle. They must be in the state of the last plan.

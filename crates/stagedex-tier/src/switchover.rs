@@ -10,7 +10,7 @@ use std::time::Duration;
 use stagedex_table::MAX_STALENESS;
 
 use crate::backend::Backend;
-use crate::catalog::View;
+use crate::catalog::{View, has_rebuilt_index};
 use crate::load_plan::DemandKey;
 use crate::loader::DemandProgress;
 use crate::ownership::TierView;
@@ -24,10 +24,7 @@ fn replaces_index<B: Backend>(new: &View<B>, old: &View<B>) -> bool {
     let (new, old) = (&new.manifest, &old.manifest);
     new.version > old.version
         && new.version.incarnation == old.version.incarnation
-        && old.indexes.iter().any(|old| {
-            let mut indexes = new.indexes.iter();
-            indexes.any(|new| new.spec.name == old.spec.name && new.build_id != old.build_id)
-        })
+        && has_rebuilt_index(new, old)
 }
 
 impl Switchovers {

@@ -206,6 +206,7 @@ fn create_node<B: Backend>(
         peers,
         hedge_policy: HedgePolicy::default(),
         query_samples: Default::default(),
+        read_columns: Default::default(),
         status_lock: Mutex::default(),
         status_changed: Notify::new(),
         assignment: RwLock::default(),

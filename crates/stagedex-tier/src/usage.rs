@@ -1,6 +1,7 @@
 //! Measures how busy and how fast a node is, and whether its loads progress.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,12 @@ use crate::admission::Cost;
 const MIN_LOAD_BYTES_PER_SECOND: f64 = 256e3;
 /// Of the mean time of jobs, and of the trust in a reported queue. See `journal/query-time.md`.
 const LOAD_TIME_CONSTANT: Duration = Duration::from_millis(200);
+/// Of [`ThreadUsage`]. One quiet second must not pass for spare capacity.
+const USAGE_TIME_CONSTANT: Duration = Duration::from_secs(2);
+/// A table that uses fewer threads counts as idle.
+const MIN_THREAD_COUNT: f64 = 1e-4;
+/// The tier gives up capacity only if no node is then expected to be busier than this.
+pub(crate) const MAX_PREDICTED_UTILIZATION: f64 = 0.8;
 
 /// Returns the weight of a measurement of load that has the given `age`.
 pub(crate) fn compute_load_weight(age: Duration) -> f64 {
@@ -92,6 +99,7 @@ pub(crate) struct ClassLoad {
 #[derive(Default)]
 pub(crate) struct UsageMeter {
     pub job_times: JobTimes,
+    pub thread_usage: ThreadUsage,
     /// The thread time of a job that has always been running, if running jobs share the threads equally.
     pub service_time: Duration,
     running_count: u32,
@@ -156,6 +164,37 @@ impl UsageMeter {
         if now >= *start_time + Duration::from_secs(1) {
             self.mean_thread_count = interval_busy_time.div_duration_f64(now - *start_time);
             self.interval = (now, Duration::ZERO);
+        }
+    }
+}
+
+/// The mean number of threads that the jobs of each table have used in the last few seconds.
+#[derive(Default)]
+pub(crate) struct ThreadUsage {
+    thread_counts: BTreeMap<Arc<str>, f64>,
+    update_time: Duration,
+}
+
+impl ThreadUsage {
+    pub fn record_job(&mut self, table: &Arc<str>, thread_time: Duration) {
+        let added_count = thread_time.div_duration_f64(USAGE_TIME_CONSTANT);
+        match self.thread_counts.get_mut(table) {
+            Some(count) => *count += added_count,
+            None => drop(self.thread_counts.insert(table.clone(), added_count)),
+        }
+    }
+
+    /// Returns the threads of `table`, or of all tables. Call it several times a second.
+    pub fn measure_thread_count(&mut self, table: Option<&str>, now: Duration) -> f64 {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.update_time, now));
+        let weight = (-elapsed.div_duration_f64(USAGE_TIME_CONSTANT)).exp();
+        self.thread_counts.retain(|_, count| {
+            *count *= weight;
+            *count >= MIN_THREAD_COUNT
+        });
+        match table {
+            Some(table) => self.thread_counts.get(table).copied().unwrap_or_default(),
+            None => self.thread_counts.values().sum(),
         }
     }
 }

@@ -45,6 +45,7 @@ function renderBuild(builds, build, timeline) {
     ...(build.state === "staged"
       ? [`waiting to be published since ${formatTime(new Date(build.staging_time_ms).toISOString())}`]
       : []),
+    ...(build.wait_reason ? [`waiting: ${build.wait_reason}`] : []),
   ];
   updateChildren("build-summary", summary?.join(" · ") ?? "None");
   const otherCount = listRunningBuilds(builds).filter((other) => other !== build).length;

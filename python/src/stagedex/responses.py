@@ -93,6 +93,7 @@ class BuildStatus(TypedDict):
     source: str | None
     row_count: int | None
     discarded_row_count: int | None
+    wait_reason: str | None
 
 
 class ManifestCandidate(TypedDict):

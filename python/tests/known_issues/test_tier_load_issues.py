@@ -5,22 +5,18 @@ import threading
 import time
 
 import numpy as np
-import pyarrow as pa
 from harness import (
     MIN_NODE_MEMORY_MIB,
     create_products,
     create_vectors,
-    list_paths,
     poll_until,
-    require_condition,
-    wait_for,
 )
 from query_tier.test_query_tier import INDEXES
-from stagedex import ScalarIndex, TextIndex, VectorIndex
+from stagedex import VectorIndex
 
 from . import mark_known_issue
 from .measurements import get_cpu_seconds
-from .tables import append_parts, wait_until_loaded
+from .tables import wait_until_loaded
 
 
 @mark_known_issue("H103: queries that wait for the store use up the memory for request bodies")
@@ -43,59 +39,6 @@ def test_cached_query_is_answered_beside_uncached_ones_in_a_store_outage(testbed
             time.sleep(0.2)
             response = node.send_query(**query)
             assert response.status == 200, response.body
-
-
-@mark_known_issue("H104: after another write, a large delete commits before the tier loads it")
-def test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit(testbed):
-    coordinator = testbed.start_coordinator(store_proxy=True)
-    testbed.start_worker()
-    table = coordinator.create_table()
-    # The deletion files exceed the 4 MiB that a commit sends to the query nodes itself.
-    shops = np.random.default_rng(0).integers(0, 2, 8000, np.int8)
-
-    def create_part(index):
-        return pa.table({"id": np.arange(8000) + index * 8000, "shop": shops})
-
-    append_parts(coordinator, table.name, 600, create_part)
-    table.create_index(ScalarIndex("shop")).wait()
-    node = testbed.start_query_node(store_proxy=True)
-    node.send_query(filter="shop = 0", consistency="strong").require_success()
-    wait_until_loaded(node)
-    read_paths = set()
-
-    def record_slow_read(request):
-        time.sleep(0.05)
-        read_paths.add(request.path.removeprefix("/stagedex/"))
-        return request.forward()
-
-    node.store_proxy.intercept_requests("GET", "/files/", record_slow_read)
-    with coordinator.store_proxy.hold_first_response("PUT", "/files/") as has_arrived:
-        delete = testbed.start_thread(table.delete, "shop = 1")
-        wait_for("the first file of the delete", has_arrived.is_set, 120)
-        table.add([{"id": -1, "shop": 0}])
-    delete.result()
-    loaded_paths = read_paths.copy()
-    deletion_paths = list_paths(table, "deletion")
-    require_condition(deletion_paths, "deletion files")
-    missing_count = len(set(deletion_paths) - loaded_paths)
-    assert missing_count == 0
-
-
-@mark_known_issue("H107: the failing load of one missing file counts as an impairment of the node")
-def test_missing_index_file_of_an_idle_table_ejects_no_node(testbed):
-    coordinator = testbed.start_coordinator()
-    testbed.start_worker()
-    coordinator.create_table(create_products(0, 1000), TextIndex("title"))
-    idle_table = coordinator.create_table(create_products(0, 1000), *INDEXES, name="idle")
-    testbed.open_bucket().delete_file(list_paths(idle_table, "index")[0])
-    proxy = testbed.create_proxy(testbed.store)
-    proxy.delay_requests(0.02)
-    nodes = []
-    for _ in range(3):
-        nodes.append(testbed.start_query_node(store_proxy=proxy))
-        time.sleep(2)
-    testbed.repeat_call(0.2, lambda: [node.send_query(text="word1") for node in nodes])
-    assert not poll_until(lambda: not all(node.is_ready() for node in nodes), 40)
 
 
 @mark_known_issue("H117: on a full tier, a rebuild displaces loaded columns and replicas")
@@ -125,7 +68,7 @@ def test_rebuild_on_a_full_tier_leaves_room_for_half_of_the_query_rate(testbed):
     assert measure_busiest_node() <= 2 * idle_seconds
 
 
-@mark_known_issue("H118: a slow node is ejected although the others have no spare capacity")
+@mark_known_issue("H118: a very slow node is ejected although the others are busy")
 def test_slow_node_stays_ready_while_the_other_nodes_are_saturated(testbed):
     coordinator = testbed.start_coordinator()
     testbed.start_worker()

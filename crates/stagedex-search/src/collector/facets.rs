@@ -25,7 +25,7 @@ pub(super) type FacetCounts = Vec<(Value<'static>, u64)>;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Facet {
-    column: String,
+    pub column: String,
     limit: usize,
     /// The sort key at which each range but the first starts.
     bounds: Option<Vec<Value<'static>>>,

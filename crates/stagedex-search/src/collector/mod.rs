@@ -74,6 +74,12 @@ impl Collectors {
         !self.has_count && self.count_columns() == 0
     }
 
+    pub fn iterate_columns(&self) -> impl Iterator<Item = &str> {
+        let sort_columns = self.order.iter().flat_map(|order| &order.columns);
+        let facet_columns = self.facets.iter().map(|facet| &*facet.column);
+        facet_columns.chain(sort_columns.map(|it| &*it.column))
+    }
+
     pub fn has_order(&self) -> bool {
         self.order.is_some()
     }

@@ -16,7 +16,7 @@ use crate::api::{MAX_SORT_COLUMN_COUNT, SortColumn};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Order {
-    columns: Vec<SortColumn>,
+    pub columns: Vec<SortColumn>,
     row_count: usize,
 }
 

@@ -1,9 +1,11 @@
 //! The manifest that an announced change is expected to give.
 
-use stagedex_core::FragmentId;
+use std::sync::Arc;
+
+use stagedex_core::{Fragment, FragmentId};
 
 use super::rebase::Rebase;
-use crate::{Change, IndexUpdate, Manifest, TransactionId};
+use crate::{Change, IndexUpdate, Manifest, RowUpdate, TransactionId};
 
 impl Manifest {
     /// Returns what `change` would make of this manifest, without the checks for conflicts and for
@@ -30,9 +32,8 @@ impl Manifest {
             }
             Change::Update(update) => {
                 let mut update = update.clone();
-                // After another change of rows, the ids of the update's own fragments are wrong.
                 if update.evaluated_version < self.row_version {
-                    update.deletions.clear();
+                    self.remove_stale_deletions(&mut update);
                 }
                 start_rebase(self).apply_update(&update).or_else(|_| {
                     update.deletions.clear();
@@ -82,5 +83,19 @@ impl Manifest {
             _ => return self.clone(),
         };
         preview.unwrap_or_else(|_| self.clone())
+    }
+
+    /// Keeps the deletions of `update` that still apply after other changes of rows.
+    fn remove_stale_deletions(&self, update: &mut RowUpdate) {
+        // The ids of its own fragments are wrong now. They are consecutive, and above all others.
+        let own_count = update.new_rows.as_ref().map_or(0, |it| it.fragments.len());
+        let last_id = update.deletions.iter().map(|&(id, _)| id).max();
+        update.deletions.retain(|(id, deletions)| {
+            let may_be_own = ((last_id.unwrap_or(*id) - id) as usize) < own_count;
+            let applies = |fragment: &Arc<Fragment>| {
+                deletions.rows.row_count + fragment.count_live_rows() >= fragment.row_count.into()
+            };
+            !may_be_own && self.find_fragment(*id).is_some_and(applies)
+        });
     }
 }

@@ -132,6 +132,34 @@ fn preview_equals_the_commit_and_skips_what_does_not_apply() {
 }
 
 #[test]
+fn preview_keeps_the_deletions_of_an_update_after_another_write() {
+    run_seed(0, async |cluster| {
+        let append = async || {
+            let request = cluster.prepare_append(5).await;
+            cluster.commit_transaction(request).await.unwrap();
+        };
+        append().await;
+        let upsert = cluster.open_transaction(Operation::Upsert).await;
+        let mut request = cluster
+            .evaluate_upsert(upsert.id, &upsert.base.unwrap())
+            .await;
+        let Change::Update(update) = &mut request.change else {
+            panic!("an upsert is an update");
+        };
+        // The next append gets the id of the update's own fragment, and must not get its deletions.
+        let deletions = update.deletions[0].1.clone();
+        update.deletions = vec![(0, deletions.clone()), (1, deletions)];
+        append().await;
+        let preview = cluster
+            .load_latest()
+            .await
+            .preview_change(upsert.id, &request.change);
+        let has_rows = |id| preview.find_fragment(id).is_some();
+        assert_eq!([0, 1, 2].map(has_rows), [false, true, true]);
+    });
+}
+
+#[test]
 fn pushed_and_exported_manifests_equal_the_stored_ones() {
     run_seed(0, async |cluster| {
         let (node, reader) = cluster.start_reader();

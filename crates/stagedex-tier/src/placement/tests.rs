@@ -16,6 +16,7 @@ fn create_members(count: u64) -> BTreeMap<NodeKey, Member> {
         is_available: true,
         needs_substitute: false,
         is_only_slow: false,
+        loaded_shards: BTreeSet::new(),
         zone: None,
     };
     (0..count)

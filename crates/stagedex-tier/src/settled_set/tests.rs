@@ -28,6 +28,7 @@ fn create_resources(file_id: u64) -> Vec<Resource<()>> {
             spill_bytes: None,
             is_derived: false,
             is_vector_column: false,
+            column_key: None,
             load_order: 0,
             source: (),
         };
@@ -83,6 +84,9 @@ impl Node {
             is_attached: false,
             may_evict_shard: false,
             is_staged: false,
+            is_served: true,
+            spares_read_columns: false,
+            read_columns: None,
         }];
         let plan = (self.settled).create_plan(&mut demands, &mut self.entries, |_| None);
         self.entries.clear();

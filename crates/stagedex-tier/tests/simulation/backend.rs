@@ -19,10 +19,13 @@ use twox_hash::XxHash3_64;
 
 use crate::cluster::{SECOND, THREAD_COUNT};
 use crate::host::Host;
+use crate::writer::TABLE;
 
 pub const LOAD_BYTES_PER_SECOND: f64 = 100e6;
 /// A derived resource computes for this long without reading, on a twentieth of a core.
 pub const DERIVED_LOAD_TIME: Duration = Duration::from_secs(40);
+/// The column of [`TABLE`] that all files of [`ResourceKind::Column`] hold.
+pub const COLUMN: &str = "column";
 const CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +76,13 @@ impl FakeBackend {
     pub fn count_loaded_files(&self) -> usize {
         let loaded = self.loaded.lock();
         loaded.values().filter(|it| it.strong_count() > 0).count()
+    }
+
+    pub fn holds_column(&self) -> bool {
+        let loaded = self.loaded.lock();
+        loaded
+            .iter()
+            .any(|(path, it)| path.ends_with(COLUMN) && it.strong_count() > 0)
     }
 
     fn is_loaded(&self, file: &FileRef) -> bool {
@@ -139,6 +149,7 @@ impl Backend for FakeBackend {
             spill_bytes: None,
             is_derived: file.path.ends_with("derived"),
             is_vector_column: false,
+            column_key: Some(stagedex_tier::compute_column_key(TABLE, COLUMN)),
             load_order: 0,
             source: file.clone(),
         };

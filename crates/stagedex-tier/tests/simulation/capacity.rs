@@ -162,6 +162,30 @@ fn owner_without_the_store_keeps_the_served_version_during_a_rebuild() {
     });
 }
 
+#[test]
+fn full_nodes_keep_their_only_replicas_through_the_outage_of_one() {
+    // The second outage outlasts the lease timeout.
+    for duration in [3 * SECOND, 40 * SECOND] {
+        run_scenario(async |cluster, writer| {
+            writer.rebuild_index(TABLE, 6, LARGE_SHARD_BYTES).await;
+            cluster.simulation.sleep(30 * SECOND).await;
+            warm_up(cluster).await;
+            let nodes = cluster.list_nodes();
+            for absent in &nodes {
+                let read_bytes = count_read_bytes(cluster);
+                absent.node.pause();
+                cluster.simulation.sleep(duration).await;
+                absent.node.resume();
+                cluster.simulation.sleep(30 * SECOND).await;
+                // One node may fill its free room with a part of the shard.
+                let max_bytes = NODE_MEMORY_BYTES - LARGE_SHARD_BYTES;
+                let added_bytes = count_read_bytes(cluster) - read_bytes;
+                assert!(added_bytes <= max_bytes, "{added_bytes}");
+            }
+        });
+    }
+}
+
 /// Runs `event` while 4 clients of each node send queries of `cpu_time` back to back.
 async fn saturate_nodes(cluster: &Cluster, cpu_time: Duration, event: impl Future<Output = ()>) {
     let nodes = cluster.list_nodes();

@@ -14,7 +14,7 @@ use stagedex_simulation::{Network, NetworkFaults, Node, SimulationHandle};
 use stagedex_table::{ReadTarget, TableReader};
 use stagedex_tier::{Capacity, Cost, DEFAULT_TIER_DIRECTORY, Tier, TierOptions, Transport};
 
-use crate::backend::FakeBackend;
+use crate::backend::{COLUMN, FakeBackend};
 use crate::host::HostTransport;
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -61,6 +61,17 @@ impl QueryNode {
             .start_session(table, &lease.await.unwrap(), Duration::MAX);
         let job = session.run_job(Cost::default(), async |it| Ok(it.get_wait_time()));
         job.await.unwrap()
+    }
+
+    /// Acts as a query that reads [`COLUMN`].
+    pub async fn record_read_column(&self, table: &str) {
+        let lease = self
+            .reader
+            .resolve_version(table, ReadTarget::Bounded, QUERY_TIMEOUT);
+        let session = self
+            .tier
+            .start_session(table, &lease.await.unwrap(), Duration::MAX);
+        session.record_read_columns([COLUMN]);
     }
 
     /// Like [`Self::run_query`]. A node with a host first computes for `plan_time`.

@@ -72,6 +72,25 @@ fn warm_query_runs_one_task_for_each_shard() {
 }
 
 #[test]
+fn small_commit_does_not_wait_for_the_reload_of_a_restarted_owner() {
+    run_scenario(async |cluster, writer| {
+        // The first shard gets more large files than a node loads at once.
+        for _ in 0..20 {
+            writer.add_segment(SHARD_BYTES / 12).await;
+        }
+        warm_up(cluster).await;
+        for index in 0..6 {
+            cluster.kill_node(index);
+            cluster.start_node(index).await;
+            cluster.simulation.sleep(SECOND).await;
+            let duration = cluster.measure_duration(writer.add_segment(1000)).await;
+            assert!(duration < 2 * SECOND, "{duration:?}");
+            cluster.wait_until_ready().await;
+        }
+    });
+}
+
+#[test]
 fn each_new_file_is_loaded_once_by_each_owner_before_its_commit() {
     run_scenario(async |cluster, writer| {
         check_event(cluster, async {

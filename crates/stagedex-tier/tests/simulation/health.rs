@@ -107,6 +107,29 @@ fn ejected_node_runs_the_tasks_for_which_the_others_lack_capacity() {
 }
 
 #[test]
+fn slow_node_is_ejected_only_while_the_others_can_take_its_load() {
+    run_load_scenario(async |cluster, _| {
+        set_slowdown(&cluster.get_node(0), 3);
+        for (load_percent, is_ready) in [(110, true), (40, false), (110, true)] {
+            assert_eq!(
+                run_load(cluster, load_percent, 10 * SECOND).await.errors,
+                []
+            );
+            assert_eq!(list_readiness(cluster), [is_ready, true, true]);
+        }
+    });
+}
+
+#[test]
+fn node_that_is_too_slow_for_its_clients_is_ejected_from_a_busy_tier() {
+    run_load_scenario(async |cluster, _| {
+        set_slowdown(&cluster.get_node(0), 12);
+        run_load(cluster, 90, 15 * SECOND).await;
+        assert_eq!(list_readiness(cluster), [false, true, true]);
+    });
+}
+
+#[test]
 fn no_node_is_ejected_if_most_are_degraded() {
     for impairment in [Impairment::Slow, Impairment::Store] {
         run_load_scenario(async |cluster, _| {

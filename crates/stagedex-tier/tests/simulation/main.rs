@@ -4,6 +4,7 @@ mod admission;
 mod backend;
 mod capacity;
 mod cluster;
+mod displacement;
 mod events;
 mod fan_out;
 mod health;

@@ -149,6 +149,9 @@ impl Writer {
         change: Change,
     ) -> Result<()> {
         let publication = self.publisher.start_publication(table, transaction);
+        if matches!(change, Change::Build(_)) {
+            publication.defer_displacement();
+        }
         self.commit_change(table, transaction, change, publication)
             .await
     }

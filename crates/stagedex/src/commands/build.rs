@@ -229,7 +229,12 @@ pub(crate) async fn wait_with_progress(
 ) -> Result<BuildStatus> {
     let display = MultiProgress::new();
     let mut bars = BTreeMap::<String, ProgressBar>::new();
+    let mut is_waiting = false;
     let update_bars = |build: &BuildStatus| {
+        let was_waiting = std::mem::replace(&mut is_waiting, build.wait_reason.is_some());
+        if let Some(reason) = build.wait_reason.as_ref().filter(|_| !was_waiting) {
+            display.suspend(|| eprintln!("build {build_id} is waiting: {reason}"));
+        }
         for stage in &build.stages {
             let add_bar = || display.add(create_progress_bar(&stage.name, stage.task_count));
             let bar = bars.entry(stage.name.clone()).or_insert_with(add_bar);

@@ -1,0 +1,13 @@
+# H104: the wait before a commit covered too little, or too much
+
+Found by independent tests by models.
+
+**Symptom.** A large delete beside an append committed before the query nodes had loaded it: 3,658 reads of the store followed. And while a restarted owner reloaded, a one-row append waited up to 47 s.
+
+**Cause.** The preview of an update dropped all deletions once another write had committed, because the ids of the update's own fragments were then wrong. And a load's priority followed all that its shard lacked, so an append's files queued behind the reload.
+
+**Fix.** The preview drops only the deletions that may be of the update's own fragments, or that no longer apply. The priority of a new file follows what its change adds.
+
+**What remains.** The preview of a `replace` with `if_greater` still drops its deletions after another write. That was not run.
+
+**Tests.** `preview_keeps_the_deletions_of_an_update_after_another_write` (table), `small_commit_does_not_wait_for_the_reload_of_a_restarted_owner` (tier), and `test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit`.

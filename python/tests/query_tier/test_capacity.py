@@ -1,0 +1,101 @@
+"""Commits, rebuilds and impaired nodes leave the tier the capacity that its queries need."""
+
+import threading
+import time
+
+import numpy as np
+import pyarrow as pa
+from harness import (
+    create_products,
+    list_paths,
+    poll_until,
+    require_condition,
+    wait_for,
+)
+from known_issues.tables import append_parts, wait_until_loaded
+from stagedex import ScalarIndex, TextIndex
+
+from .test_query_tier import INDEXES
+
+
+def test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    testbed.start_worker()
+    table = coordinator.create_table()
+    # The deletion files exceed the 4 MiB that a commit sends to the query nodes itself.
+    shops = np.random.default_rng(0).integers(0, 2, 8000, np.int8)
+
+    def create_part(index):
+        return pa.table({"id": np.arange(8000) + index * 8000, "shop": shops})
+
+    append_parts(coordinator, table.name, 600, create_part)
+    table.create_index(ScalarIndex("shop")).wait()
+    node = testbed.start_query_node(store_proxy=True)
+    node.send_query(filter="shop = 0", consistency="strong").require_success()
+    wait_until_loaded(node)
+    read_paths = set()
+
+    def record_slow_read(request):
+        time.sleep(0.05)
+        read_paths.add(request.path.removeprefix("/stagedex/"))
+        return request.forward()
+
+    node.store_proxy.intercept_requests("GET", "/files/", record_slow_read)
+    with coordinator.store_proxy.hold_first_response("PUT", "/files/") as has_arrived:
+        delete = testbed.start_thread(table.delete, "shop = 1")
+        wait_for("the first file of the delete", has_arrived.is_set, 120)
+        table.add([{"id": -1, "shop": 0}])
+    delete.result()
+    loaded_paths = read_paths.copy()
+    deletion_paths = list_paths(table, "deletion")
+    require_condition(deletion_paths, "deletion files")
+    missing_count = len(set(deletion_paths) - loaded_paths)
+    assert missing_count == 0
+
+
+def test_missing_index_file_of_an_idle_table_ejects_no_node(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    coordinator.create_table(create_products(0, 1000), TextIndex("title"))
+    idle_table = coordinator.create_table(create_products(0, 1000), *INDEXES, name="idle")
+    testbed.open_bucket().delete_file(list_paths(idle_table, "index")[0])
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.delay_requests(0.02)
+    nodes = []
+    for _ in range(3):
+        nodes.append(testbed.start_query_node(store_proxy=proxy))
+        time.sleep(2)
+    testbed.repeat_call(0.2, lambda: [node.send_query(text="word1") for node in nodes])
+    assert not poll_until(lambda: not all(node.is_ready() for node in nodes), 40)
+
+
+def test_rebuild_on_a_full_tier_waits_for_fewer_queries_and_says_why(testbed):
+    coordinator = testbed.start_coordinator()
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 100_000, 64), *INDEXES)
+    # Each node has room for the share of 14 MiB, but not for a second generation of its indexes.
+    nodes = [testbed.start_query_node(cache_size="18MiB", thread_count=1) for _ in range(3)]
+    query = {"vector": [1] * 64, "nprobes": 1000, "limit": 200, "columns": ["title"]}
+    for node in nodes:
+        node.send_query(**query, consistency="strong").require_success()
+        wait_until_loaded(node)
+    is_quiet, statuses = threading.Event(), set()
+
+    def send_queries(node):
+        while not is_quiet.is_set():
+            statuses.add(node.send_query(**query).status)
+
+    clients = [testbed.start_thread(send_queries, node) for node in nodes * 4]
+    try:
+        time.sleep(5)
+        build = table.rebuild_indexes(shard_count=1)
+        wait_for("the build to wait", lambda: build.status()["wait_reason"], 300)
+        assert "no room" in build.status()["wait_reason"]
+        assert [node.sum_metric("share_bytes", '"missing"') for node in nodes] == [0] * 3
+    finally:
+        is_quiet.set()
+    for client in clients:
+        client.result()
+    assert statuses == {200}
+    build.wait()
+    assert build.status()["wait_reason"] is None
