@@ -44,3 +44,4 @@ The programs had no LTO, and the machine's load average was 70 to 200. Each run 
 - For about a second after the commit, tasks go first to the owners of the old version, which decline them.
 - A change of the shard count, and a shard with one owner, still displace read columns once the switch starts.
 - A rebuild of the same shard count no longer makes the assignment unload other tables.
+- `benchmarks.events` was not run. By the rule above, the build of its `busy-rebuild-without-room` now waits for as long as the load lasts.

@@ -51,7 +51,10 @@ def hang_disk(cache_directory: Path, flag_path: Path) -> Iterator[None]:
 
 
 def measure_impairment(
-    session: Session, name: str, fault: Callable[[str], AbstractContextManager[None]]
+    session: Session,
+    name: str,
+    fault: Callable[[str], AbstractContextManager[None]],
+    requires_ejection: bool = True,
 ) -> None:
     """Impairs the first node at 60% of the highest rate. Reports the first 5 s, the time after them,
     and a rebuild."""
@@ -66,7 +69,8 @@ def measure_impairment(
         with session.measure_event(f"{name}, first 5 s", after=0, **load) as report:
             time.sleep(EJECTION_SECONDS)
             report["may_be_slow"] = True
-            report["requirements"]["ejection"] = not is_ready(get_role_url("query-node", host))
+            if requires_ejection:
+                report["requirements"]["ejection"] = not is_ready(get_role_url("query-node", host))
         report = session.measure_steady_load(duration=2 * session.options.duration, **load)
         session.report_event(name, report | {"max_p99_factor": MAX_BUSY_P99_FACTOR})
         with session.measure_event(f"{name}, rebuild", after=0, **load) as report:
@@ -76,9 +80,14 @@ def measure_impairment(
 
 
 def measure_slow_node(session: Session) -> None:
-    """One node at a third of its speed, at 60% of the highest rate."""
+    """One node at a third of its speed, at 60% of the highest rate. The others may need it."""
     get_pid = session.cluster.get_query_pid
-    measure_impairment(session, "slow node", lambda host: throttle_process(get_pid(host), 1 / 3))
+    measure_impairment(
+        session,
+        "slow node",
+        lambda host: throttle_process(get_pid(host), 1 / 3),
+        requires_ejection=False,
+    )
 
 
 def measure_denied_node(session: Session) -> None:
