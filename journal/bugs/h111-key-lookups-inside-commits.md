@@ -39,6 +39,19 @@ The fleet's busy main thread did not reproduce: with 20,000 files, 12 shards, de
 | Each test of a file's key range copied the keys. | It compares them in place. |
 | `id = K AND updated_at <= 5` read the whole column or its index, and so committed alone and delayed the groups. | It reads the rows of its keys, together with those of its group. |
 
+256 clients sent one-row upserts, a tenth of them to hot keys, and a sample of 2,000 keys was read back right in each run. The clients, the leader, a query node, a worker and four stores of 10 ms shared three cores of a busy machine. Runs alternated, and took 10 to 15 s.
+
+| Table | Build | Writes a second | p99, s | The leader's CPU and reads for a write |
+| --- | --- | --- | --- | --- |
+| 1,200 files of 110,000 rows | Before | 372, 418, 369 | 1.1, 1.4, 1.5 | 3.0 to 3.6 ms; 334 to 381 kB |
+| | After, development build | 693, 660, 661 | 0.8, 0.7, 0.7 | 0.7 ms; 70 kB |
+| | After, release build, one run | 964 | 0.5 | 0.6 ms; 66 kB |
+| | The same for 60 s, with a rebuild of 17 s | 670 | 0.9 | 0.8 ms; 53 kB |
+| 20,000 files of 1,000 rows | Before | 305, 356, 361 | 1.1, 1.1, 1.0 | 0.7 to 0.9 ms; 43 kB |
+| | After | 439, 481, 501 | 0.9, 0.7, 0.7 | 0.8 to 1.0 ms; 42 kB |
+
+The first gain is in the search, which fell from 313 to 400 ms of a group to under 100. The second is not from these changes, but from the fix of H115 in the same build: the wait for the query node fell from about 300 to 170 ms, and is still a group's longest phase. The changes were not measured one by one. With 64 clients, of which one write in ten was such a delete, the slowest write beside a `replace` of 20 million rows took 2.5 s instead of 31.
+
 **Tests.** `key_of_a_sorted_fragment_costs_few_blocks_of_its_key_column`, `deletes_find_exactly_the_rows_of_their_keys_in_sorted_fragments`, `group_commits_only_a_key_lookup_that_was_merged_before_it`, `test_write_does_no_large_merge_without_auto_index_or_an_index`, `filter_that_lists_keys_reads_only_their_rows`, `concurrent_filters_delete_only_the_matching_rows_of_their_own_keys`.
 
 **Cost.** A key whose file has uneven gaps takes a second round of reads. Until a merge has been committed, a write scans the keys that it would have merged.
