@@ -22,3 +22,5 @@ A row that applied when it was compared, and that a concurrent commit supersedes
 **Tests.** `test_excluded_rows.py` failed without the fix, apart from the two cases that guard the restart. `test_skipped_row_of_an_import_changes_no_stored_value` is expected to fail.
 
 **Cost.** Such a write decodes its input and searches its keys once more, and may survey it once more. A write that keeps the schema does no further work.
+
+**A regression of the fix.** An independent test by a model found that CSV's fields were then classified without the excluded rows, so `3.10` beside a skipped `1.2.3` became 3.1. The kind of a field now follows the whole file, and only the column's type follows the applied rows. `test_skipped_row_of_csv_still_shows_that_its_column_is_text` shows it.

@@ -64,6 +64,18 @@ def test_only_the_applied_rows_of_a_file_widen_columns(cluster, table, tmp_path,
     assert read_rows(table) == format_rows([*expected, newer_row])
 
 
+@pytest.mark.parametrize("command", ["upsert", "update"])
+@pytest.mark.parametrize(("skipped", "applied"), [("1.2.3", "3.10"), ("007", "12"), ("US", "NA")])
+def test_skipped_row_of_csv_still_shows_that_its_column_is_text(
+    cluster, table, tmp_path, command, skipped, applied
+):
+    table.add(STORED_ROWS)
+    rows = [STORED_ROWS[0] | {"revision": 1, "note": skipped}, NEWER_ROW | {"note": applied}]
+    write_file(path := tmp_path / "rows.csv", rows)
+    cluster.run_command(command, table.name, path, "--if-greater=revision")
+    assert [row["note"] for row in read_rows(table)] == ["None", "None", repr(applied)]
+
+
 def test_update_of_an_absent_key_changes_no_stored_value(table):
     table.add(STORED_ROWS)
     rows = [STALE_ROW | {"id": 9}, {"id": 3, "price": 8}, {"id": 1, "revision": 6}]
