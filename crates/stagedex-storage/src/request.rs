@@ -136,13 +136,12 @@ impl Store {
         let response = self.await_response(timeout, request);
         let response = if self.must_check_writes() {
             // Both requests reach the same process, since its restart breaks a connection.
-            let check = || self.confirm_volume(location, timeout);
-            match join(response, check()).boxed().await {
+            let check = self.confirm_volume(location, timeout);
+            match join(response, check).boxed().await {
                 (Err(failure), _) if failure.is_transient() => Err(failure),
-                (result, Ok(())) => result,
                 // A refusal needs the check too: its read-back could find an earlier attempt on the
-                // empty endpoint.
-                (result, Err(_)) => check().await.and(result),
+                // empty endpoint. A second check could reach the endpoint after another restart.
+                (result, check) => check.and(result),
             }
         } else {
             response.await
