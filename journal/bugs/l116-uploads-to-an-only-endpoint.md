@@ -16,7 +16,7 @@ A second symptom was a regression of the [first fix](l116-endpoint-restarted-emp
 | Read it beside each PUT, as with several endpoints | A proxy can hold the PUT until the store has restarted, while the read passes at once. |
 | **Read it after each PUT that is no update** | Chosen. An update fails by itself on an empty store. |
 
-The check had a second mistake, also in the writers' uploads and with several endpoints: its read was retried. If the empty store stopped between the PUT's response and that read, the retry reached the volume and passed. A check now makes one attempt, with the PUT's timeout, and its failure repeats the PUT. At first a failed check beside a PUT was repeated when the PUT had ended, so that one failed read did not repeat a large upload. An independent test by a model then had a commit confirmed that only an empty MinIO held: its response came after the volume was back, and the second check passed. `test_write_to_an_empty_store_is_repeated_if_its_response_follows_the_volume` shows that.
+The check had a second mistake, also in the writers' uploads and with several endpoints: its read was retried. If the empty store stopped between the PUT's response and that read, the retry reached the volume and passed. A check now makes one attempt, with the PUT's timeout, and its failure repeats the PUT. At first a failed check beside a PUT was repeated when the PUT had ended, so that one failed read did not repeat a large upload. An independent test by a model then had a commit confirmed that only an empty MinIO held: its response came after the volume was back, and the second check passed. `test_write_is_repeated_if_its_check_found_an_empty_store_before_its_response` shows that.
 
 ## Nodes that start on the empty store
 

@@ -6,6 +6,7 @@ from urllib.parse import unquote
 
 import pytest
 from harness import TABLE, create_products, is_listening, wait_for
+from harness.proxies import Reply
 from stagedex import TextIndex
 
 
@@ -83,6 +84,39 @@ def test_no_write_to_an_empty_store_that_updates_missing_keys_is_acknowledged(
     assert node.send_post(path, create_products(1, 1), timeout=4).status != 200
     restart_store(testbed.store, testbed.directory / "store")
     wait_for("a write", lambda: node.send_post(path, create_products(2, 1)).status == 200)
+
+
+def test_write_is_repeated_if_its_check_found_an_empty_store_before_its_response(testbed):
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.handle_http = lambda request: apply_update_to_missing_key(testbed, request)
+    node = testbed.start_coordinator("--lease-timeout=60s", store_proxy=proxy)
+    node.create_table(create_products(0, 1), auto_index=False)
+    is_writing, is_answered, failed_checks = threading.Event(), threading.Event(), []
+
+    def handle_request(request):
+        """Answer the first swap of the head and its check as an empty store would."""
+        if is_answered.is_set():
+            return request.forward()
+        # The check is sent beside the write, so either can arrive first.
+        if request.matches("GET", "/_store/endpoints") and is_writing.wait(1):
+            failed_checks.append(request)
+            return Reply(404, b"", {})
+        if not request.matches("PUT", f"/heads/{TABLE}"):
+            return request.forward()
+        is_writing.set()
+        # A check asks twice, since one status may be damaged.
+        time.sleep(2)
+        is_answered.set()
+        return Reply(200, b"", {"etag": '"empty"'}) if len(failed_checks) >= 2 else None
+
+    def start_interception(request):
+        proxy.handle_http = handle_request
+        return request.forward()
+
+    proxy.intercept_requests("PUT", "/files/", start_interception)
+    node.send_post("append", create_products(1, 1)).require_success()
+    rows = testbed.start_query_node().send_query(consistency="strong").require_success()["rows"]
+    assert len(rows) == 2
 
 
 def test_file_that_reaches_an_only_endpoint_while_it_is_empty_is_uploaded_again(testbed):
