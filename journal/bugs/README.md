@@ -354,7 +354,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
 | K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md), [2](../table-repair.md) |
 | K21 | No tier has served 2 billion rows at 5,000 queries a second | Open | [1](k21-scale-not-reached.md) |
-| K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md) |
+| K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md), [2](k22-shared-block-not-cached.md) |
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
 | K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Partly fixed | [1](k24-long-runs-of-format-1.md), [2](../release-check-0-5.md) |
 | K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |

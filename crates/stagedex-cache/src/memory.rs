@@ -36,6 +36,8 @@ pub(crate) struct Usage {
 /// A value that one thread creates while others wait for it.
 pub(crate) struct Entry<T> {
     value: OnceLock<(T, Charge)>,
+    /// See [`Memory::retain_uncharged_entry`].
+    late_charge: OnceLock<Charge>,
     creation_lock: Mutex<()>,
     usage: Usage,
 }
@@ -44,6 +46,7 @@ impl<T> Default for Entry<T> {
     fn default() -> Self {
         Self {
             value: OnceLock::new(),
+            late_charge: OnceLock::new(),
             creation_lock: Mutex::default(),
             usage: Usage::default(),
         }
@@ -53,8 +56,8 @@ impl<T> Default for Entry<T> {
 impl<T> Drop for Entry<T> {
     /// The job on this thread is about to free the value, which it has not allocated.
     fn drop(&mut self) {
-        if let Some((_, charge)) = self.value.get() {
-            memory::adopt_bytes(charge.size_bytes);
+        if self.value.get().is_some() {
+            memory::adopt_bytes(self.count_charged_bytes());
         }
     }
 }
@@ -67,6 +70,17 @@ impl<T> Entry<T> {
             self.usage.is_referenced.store(true, Relaxed);
         }
         Some(value)
+    }
+
+    /// Whether it was filled with a `size_bytes` of 0, and has not been charged since.
+    pub fn is_uncharged(&self) -> bool {
+        self.count_charged_bytes() == ENTRY_OVERHEAD_BYTES
+    }
+
+    fn count_charged_bytes(&self) -> u64 {
+        let first_charge = self.value.get().map(|(_, charge)| charge);
+        let charges = first_charge.into_iter().chain(self.late_charge.get());
+        charges.map(|charge| charge.size_bytes).sum()
     }
 
     /// Returns the right to create the value, unless it exists or another thread is creating it.
@@ -97,7 +111,7 @@ impl<T: Send + Sync> Evictable for Entry<T> {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.value.get().map_or(0, |(_, charge)| charge.size_bytes)
+        self.count_charged_bytes()
     }
 }
 
@@ -150,6 +164,18 @@ impl Memory {
             self.queue.lock().push_back(entry);
             self.shrink_to(self.capacity_bytes);
         }
+    }
+
+    /// Charges `size_bytes` for `entry`, whose creator did not keep it, and keeps it until it is evicted.
+    pub fn retain_uncharged_entry<T: Send + Sync + 'static>(
+        &self,
+        entry: &Arc<Entry<T>>,
+        size_bytes: u64,
+    ) {
+        entry
+            .late_charge
+            .get_or_init(|| self.reserve_bytes(size_bytes));
+        self.retain_entry(entry.clone());
     }
 
     /// Evicts entries until the rest fits in `max_bytes`, or only pinned ones are left.

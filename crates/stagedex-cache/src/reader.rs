@@ -167,9 +167,22 @@ impl<'a> CacheReader<'a> {
                 extent.entry.wait_for_creation(self.cancellation)?;
             }
         }
+        // The thread that fetched a shared extent may not have kept it.
+        for extent in covers.iter().flatten() {
+            let size_bytes = extent.range.end - extent.range.start;
+            if extent.entry.is_uncharged() && self.keeps_content(size_bytes) {
+                let memory = &self.cache.memory;
+                memory.retain_uncharged_entry(&extent.entry, size_bytes);
+            }
+        }
         let buffers = std::iter::zip(requests, &covers);
         let buffers = buffers.map(|((_, range), cover)| join_extents(cover, range));
         buffers.collect()
+    }
+
+    fn keeps_content(&self, size_bytes: u64) -> bool {
+        self.access == StoreAccess::Cached
+            || (self.object.is_none() && self.cache.memory.has_room(size_bytes))
     }
 
     /// Fetches those of `extents` that no other thread is fetching.
@@ -185,8 +198,7 @@ impl<'a> CacheReader<'a> {
         for ((entry, _guard), content) in claims.into_iter().zip(self.cache.read_store(&requests)?)
         {
             let size_bytes = content.len() as u64;
-            let is_kept = self.access == StoreAccess::Cached
-                || (self.object.is_none() && memory.has_room(size_bytes));
+            let is_kept = self.keeps_content(size_bytes);
             memory.fill_entry(entry, content, if is_kept { size_bytes } else { 0 });
             if is_kept {
                 memory.retain_entry(entry.clone());

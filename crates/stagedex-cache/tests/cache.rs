@@ -1,8 +1,8 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -14,17 +14,23 @@ use stagedex_core::{
 };
 
 const BLOCK_BYTES: u64 = 64 << 10;
+const BLOCKED_PATH: &str = "blocked";
 
 #[derive(Default)]
 struct CountingStore {
     files: MemoryFiles,
     request_count: AtomicUsize,
+    /// While it is locked for writing, reads of [`BLOCKED_PATH`] wait.
+    read_lock: RwLock<()>,
 }
 
 impl FileSource for CountingStore {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
         self.request_count.fetch_add(requests.len(), Relaxed);
         std::thread::yield_now();
+        if requests.iter().any(|(file, _)| &*file.path == BLOCKED_PATH) {
+            drop(self.read_lock.read());
+        }
         self.files.read_ranges(requests)
     }
 }
@@ -135,6 +141,41 @@ fn concurrent_misses_and_ranges_of_one_block_share_a_request() {
         }
     });
     assert_eq!(store.take_request_count(), 2);
+}
+
+#[test]
+fn read_keeps_the_blocks_that_it_shares_with_the_creation_of_an_object() {
+    for access in [StoreAccess::Cached, StoreAccess::Uncached] {
+        let store = Arc::new(CountingStore::default());
+        let [file, blocked_file] = ["a", BLOCKED_PATH].map(|it| store.add_file(it, BLOCK_BYTES));
+        let cache = store.open_cache(1 << 30, None);
+        let wait_for_requests = |count| {
+            while store.request_count.load(Relaxed) < count {
+                std::thread::yield_now();
+            }
+        };
+        std::thread::scope(|scope| {
+            let _guard = store.read_lock.write().unwrap();
+            scope.spawn(|| read_file(&cache, StoreAccess::Cached, &blocked_file).unwrap());
+            wait_for_requests(1);
+            // The creation fetches `file`, and holds its block while it waits for `blocked_file`.
+            scope.spawn(|| {
+                let pin = cache.pin_object(1, &Cancellation::default(), &mut |files| {
+                    files.read_ranges(&[(&file, 0..10), (&blocked_file, 0..10)])?;
+                    Ok((Arc::new(()), 0))
+                });
+                drop(pin.unwrap());
+            });
+            wait_for_requests(2);
+            read_file(&cache, access, &file).unwrap();
+        });
+        assert!(is_cached(&cache, &file), "{access:?}");
+        assert_eq!(store.take_request_count(), 2);
+        let used_bytes = cache.get_statistics().memory_bytes;
+        assert!((2 * BLOCK_BYTES..2 * BLOCK_BYTES + 1000).contains(&used_bytes));
+        cache.evict_bytes(used_bytes);
+        assert_eq!(cache.get_statistics().memory_bytes, 0);
+    }
 }
 
 #[test]
