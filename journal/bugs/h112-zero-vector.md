@@ -6,10 +6,15 @@ Found by an independent test by a model.
 
 **Cause.** All rows tie. Each passed every stage of the search, and its original vector was then read by its address.
 
-**Fix.** Under `dot` every product is zero, so the hits are the smallest selected keys that have a vector. A shard lists those as for a query without a ranking, and skips the index. If over 65,536 of the smallest keys have null vectors, it searches as before.
+**Fix.** Under `dot` every product is zero, so the hits are the smallest selected keys that have a vector. A shard lists those as for a query without a ranking, and skips the index. If 65,536 keys beyond the limit still have too few vectors, it scans the shard exactly.
 
-Under `l2` the hits are the shortest rows. Among normalized rows only rounding decides that, so a right answer needs every original vector. A shard now refuses the query with `invalid_input` once over 16,384 rows, beyond four times the limit, tie with its hits. Rows of different lengths, rows that are zero, and smaller selections are searched as before. Returning any of the tied rows was rejected: the codes would hide a row that is 1% shorter.
+The first version fell back on the index search, which does not return the smallest keys, and its last attempt could list as few as 10,240 keys. An independent test by a model found 9 wrong rows of 20 after 11,000 null vectors.
 
-**Test.** `zero_vector.rs` in the tests of `stagedex-search`.
+**Open.** Under `l2` the hits are the shortest rows. Among normalized rows only rounding decides that, so a right answer needs every original vector, and the search reads them by address. Two options were rejected:
 
-**Cost.** Under `l2`, a query that was slow now fails. `exhaustive` gives the earlier answer, about ten times as fast. A query that is merely near zero, such as the mean of many rows, is as slow as before.
+- Returning any of the tied rows. The codes would hide a row that is 1% shorter.
+- Refusing the query once over 16,384 rows tie. This was built and removed: the same test showed that it refused queries that 0.5.0 answered, also with lengths that vary by 0.1%, in hybrid queries, and for a later page after the first had succeeded.
+
+**Tests.** `zero_vector.rs` in the tests of `stagedex-search`. `known_issue_l2_refines_few_of_the_rows_of_one_length` is an expected failure.
+
+**Cost.** None. Under `l2`, `exhaustive` gives the same answer about ten times as fast. A query that is merely near zero, such as the mean of many rows, is as slow as before.

@@ -83,16 +83,26 @@ pub fn append_vectors(table: &mut TestTable, vectors: &[Vector]) {
 
 /// Appends one fragment with consecutive keys from `first_id`.
 pub fn append_vectors_from(table: &mut TestTable, first_id: i64, vectors: &[Vector]) {
-    let ids = first_id..first_id + vectors.len() as i64;
+    let ids = Vec::from_iter(first_id..first_id + vectors.len() as i64);
+    append_nullable_vectors(table, &ids, vectors, None);
+}
+
+/// Appends one fragment with the keys `ids`. A row's vector is null if its `validity` is false.
+pub fn append_nullable_vectors(
+    table: &mut TestTable,
+    ids: &[i64],
+    vectors: &[Vector],
+    validity: Option<Vec<bool>>,
+) {
     let columns: Vec<ArrayRef> = vec![
-        Arc::new(Int64Array::from_iter_values(ids.clone())),
+        Arc::new(Int64Array::from(ids.to_vec())),
         Arc::new(FixedSizeListArray::new(
             Arc::new(Field::new_list_field(DataType::Float32, false)),
             vectors[0].len() as i32,
             Arc::new(Float32Array::from(vectors.concat())),
-            None,
+            validity.map(Into::into),
         )),
-        Arc::new(Int64Array::from_iter_values(ids.map(|id| id % 7))),
+        Arc::new(Int64Array::from_iter_values(ids.iter().map(|id| id % 7))),
     ];
     let schema = create_arrow_schema(&table.manifest.schema).unwrap();
     table.append_batch(&RecordBatch::try_new(schema, columns).unwrap());

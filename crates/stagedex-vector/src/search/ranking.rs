@@ -3,7 +3,7 @@
 
 use std::cmp::Ordering;
 
-use stagedex_core::{Error, Key, Metric, Result, RowAddress};
+use stagedex_core::{Key, Metric, Result, RowAddress};
 use stagedex_index::{AllRows, Hit, SearchContext};
 
 use super::exact::ExactSearch;
@@ -22,8 +22,6 @@ const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 /// Bounds the keys that one scan adds: this many for each hit, and `MAX_EXTRA_KEY_COUNT` more.
 const MAX_KEYS_PER_HIT: usize = 4;
 const MAX_EXTRA_KEY_COUNT: usize = 2048;
-/// The rows, beyond those keys, that may be as far from the zero vector as its hits are.
-const MAX_ZERO_VECTOR_TIE_COUNT: usize = 1 << 14;
 
 /// Returns whether an inner product with `deviation` may be ranked exactly if it is near zero.
 pub fn is_small_product_imprecise(deviation: f64) -> bool {
@@ -66,8 +64,6 @@ pub struct Ranking<'a> {
     rows: Vec<RankedRow>,
     /// Whether some near-duplicates got exact values. The others then need those too.
     has_near_duplicates: bool,
-    /// See [`MAX_ZERO_VECTOR_TIE_COUNT`].
-    zero_vector_tie_count: usize,
     pub statistics: SearchStatistics,
 }
 
@@ -89,7 +85,6 @@ impl<'a> Ranking<'a> {
             rows: Vec::new(),
 
             has_near_duplicates: false,
-            zero_vector_tie_count: 0,
             statistics: SearchStatistics::default(),
         }
     }
@@ -119,7 +114,6 @@ impl<'a> Ranking<'a> {
         if rows.len() > max_key_count {
             // So many rows need exact values in any case, and an exact search keeps only `limit` keys.
             self.has_near_duplicates = true;
-            self.check_zero_vector_ties(rows.iter().map(|row| describe_row(row).1))?;
             exact_rows.append(&mut rows);
         }
         self.rank_exactly(exact_rows.iter().map(|row| describe_row(row).0).collect())?;
@@ -138,24 +132,6 @@ impl<'a> Ranking<'a> {
                 deviation: query.value_factor * f64::from(distance.deviation),
                 is_exact: false,
             });
-        }
-        Ok(())
-    }
-
-    /// Under l2, normalized rows differ in their distance from the zero vector only by rounding. No code
-    /// orders them, so the search would read every original vector by its address.
-    fn check_zero_vector_ties(&mut self, distances: impl Iterator<Item = Estimate>) -> Result<()> {
-        if self.metric != Metric::L2 || !self.request.is_zero_vector() {
-            return Ok(());
-        }
-        let is_nonzero_row = |it: &Estimate| it.add_deviations(-CROWDING_DEVIATION_COUNT) > 0.0;
-        self.zero_vector_tie_count += distances.filter(is_nonzero_row).count();
-        let max_count = MAX_KEYS_PER_HIT * self.limit + MAX_ZERO_VECTOR_TIE_COUNT;
-        if self.zero_vector_tie_count > max_count {
-            return Err(Error::invalid_input(format!(
-                "vector is zero, and over {max_count} rows are equally far from it, so the index cannot rank \
-                 them; omit vector to list rows in order of key, or set exhaustive to true"
-            )));
         }
         Ok(())
     }

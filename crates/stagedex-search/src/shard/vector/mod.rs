@@ -41,7 +41,7 @@ pub(super) fn search_vectors<'a>(
             keep_lowest_hits(&mut candidates.hits, plan.query.limit);
             continue;
         }
-        let mut hits = scan_uncovered_rows(context, shard, plan)?;
+        let mut hits = scan_uncovered_rows(context, shard, plan, plan.index_position)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
         if let Some(position) = plan.index_position {
             let (index_hits, mut estimates, codes) =
@@ -177,12 +177,14 @@ fn search_index<'a>(
     Ok((hits.collect(), result.estimates, codes))
 }
 
+/// Scans all rows of `shard` if `index_position` is `None`.
 fn scan_uncovered_rows(
     context: &TaskContext<'_>,
     shard: &ShardSelection<'_>,
     plan: &VectorPlan,
+    index_position: Option<usize>,
 ) -> Result<Vec<Hit>> {
-    let fragments = shard.view.list_uncovered_fragments(plan.index_position);
+    let fragments = shard.view.list_uncovered_fragments(index_position);
     if fragments.is_empty() {
         return Ok(Vec::new());
     }

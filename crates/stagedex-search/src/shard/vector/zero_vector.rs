@@ -5,6 +5,7 @@ use stagedex_index::{AllRows, Hit, RowSource};
 use stagedex_scalar::create_slices;
 use stagedex_vector::ExactSearch;
 
+use super::scan_uncovered_rows;
 use crate::plan::VectorPlan;
 use crate::shard::key_order::list_smallest_keys;
 use crate::shard::selection::ShardSelection;
@@ -12,10 +13,10 @@ use crate::shard::task_context::TaskContext;
 
 /// Each attempt lists this many times the keys of the one before.
 const KEY_COUNT_GROWTH: usize = 8;
-/// Bounds the keys that are held because their rows have a null vector.
+/// Bounds the keys that are held because their rows have a null vector. Beyond it, the shard is scanned.
 const MAX_EXTRA_KEY_COUNT: usize = 1 << 16;
 
-/// Returns `None` for any other query, and if the smallest keys have too many null vectors.
+/// Returns `None` for any other query.
 pub(super) fn list_zero_product_hits(
     context: &TaskContext<'_>,
     shard: &ShardSelection<'_>,
@@ -26,7 +27,8 @@ pub(super) fn list_zero_product_hits(
         return Ok(None);
     }
     let (manifest, mut key_count) = (context.snapshot.manifest(), query.limit.max(1));
-    while key_count <= query.limit + MAX_EXTRA_KEY_COUNT {
+    let max_key_count = query.limit + MAX_EXTRA_KEY_COUNT;
+    loop {
         let rows = list_smallest_keys(context, std::slice::from_ref(shard), key_count)?;
         let (mut addresses, mut slices) =
             (Vec::from_iter(rows.iter().map(|it| it.address)), Vec::new());
@@ -47,7 +49,9 @@ pub(super) fn list_zero_product_hits(
         if hits.len() == query.limit || rows.len() < key_count {
             return Ok(Some(hits));
         }
-        key_count *= KEY_COUNT_GROWTH;
+        if key_count == max_key_count {
+            return scan_uncovered_rows(context, shard, plan, None).map(Some);
+        }
+        key_count = max_key_count.min(key_count * KEY_COUNT_GROWTH);
     }
-    Ok(None)
 }
