@@ -94,7 +94,8 @@ pub use request::{BuildRequest, ImportMode, ImportRequest, PublishMode, SourceFo
 pub use resolution_tasks::{
     Deletes, FILTER_STAGE, FilterParameters, HISTORY_STAGE, HistoryOutput, HistoryParameters,
     KeyPartition, KeySelection, PARTITION_STAGE, PartitionLengths, PartitionParameters,
-    RESOLUTION_STAGE, ResolutionParameters, ResolvedKeys, ResolvedRows, extend_columns,
+    RESOLUTION_STAGE, ResolutionParameters, ResolvedKeys, ResolvedRows, WidenableFilter,
+    extend_columns,
 };
 pub use resolved_rows::decode_comparison_message;
 pub use row_match::{MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck, RowSet};

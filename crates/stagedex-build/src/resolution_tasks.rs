@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{FileRef, Fragment, FragmentId, Key, Schema};
+use stagedex_core::{Column, FileRef, Fragment, FragmentId, Key, Schema};
 use stagedex_table::{RowMove, VersionRecord};
 
 use crate::{FieldPath, RowSet};
@@ -59,6 +59,18 @@ pub struct Deletes {
     /// Those of the rows that an update may have replaced. A filter that deletes the new row need not
     /// match the source's copy of the old one.
     pub updated_keys: Vec<Key>,
+    /// The filters of both kinds that tested a column that could still widen.
+    pub widenable_filters: Vec<WidenableFilter>,
+}
+
+/// A filter whose meaning a later widening can change.
+#[derive(Serialize, Deserialize)]
+pub struct WidenableFilter {
+    /// The number of the delete's version.
+    pub version: u64,
+    pub text: String,
+    /// The columns that it tested and that could widen, as that version has them.
+    pub columns: Vec<Column>,
 }
 
 impl Deletes {

@@ -22,7 +22,7 @@ use crate::key_rows::{
 };
 use crate::key_shuffle::{compute_partition_index, read_source_lists, scan_partition};
 use crate::row_match::{concat_order_values, scan_chunks};
-use crate::source_filters::match_filters;
+use crate::source_filters::{check_filter_meaning, match_filters};
 use crate::table_versions::TableVersions;
 use crate::write_history::visit_deletes;
 
@@ -331,6 +331,9 @@ impl<'a> KeyResolver<'a> {
             self.search.files,
             &self.parameters.delete_files,
             &mut |deletes| {
+                for filter in &deletes.widenable_filters {
+                    check_filter_meaning(filter, self.search.schema)?;
+                }
                 find_rows(deletes.listed_keys).for_each(|address| deleted.insert(address));
                 find_indexes(deletes.matched_keys).for_each(|index| marks[index].is_matched = true);
                 find_indexes(deletes.updated_keys).for_each(|index| marks[index].is_updated = true);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use stagedex_build::{FilterParameters, Lease, RowSet};
-use stagedex_core::{FragmentSlice, Result, Schema, TaskOutput, codec, split_by_bytes};
+use stagedex_build::{FilterParameters, Lease, RowSet, WidenableFilter};
+use stagedex_core::{Error, FragmentSlice, Result, Schema, TaskOutput, codec, split_by_bytes};
 use stagedex_index::RowSource;
 use stagedex_scalar::{Filter, select_rows};
 use stagedex_writer::find_order_column;
@@ -14,6 +14,51 @@ use crate::write_history::visit_deletes;
 
 /// One scan evaluates filters of up to this total length, or a single one.
 const SCANNED_FILTER_BYTES: u64 = 256 << 10;
+
+/// Fails with `Conflict` unless `filter` means in `schema` what it meant in its version.
+pub(crate) fn check_filter_meaning(filter: &WidenableFilter, schema: &Schema) -> Result<()> {
+    let WidenableFilter {
+        version,
+        text,
+        columns,
+    } = filter;
+    let (mut changed_names, mut keeps_meaning) = (Vec::new(), true);
+    for earlier in columns {
+        let (_, column) = schema.find_column(&earlier.name)?;
+        if column != earlier {
+            changed_names.push(format!("{:?}", column.name));
+        }
+        if column.column_type != earlier.column_type {
+            keeps_meaning &= match earlier.is_untyped() {
+                // Text that becomes a time loses its spelling, and `""` becomes null.
+                true => [earlier, column]
+                    .iter()
+                    .all(|it| !it.widening_limits.has_date_text),
+                // The values are unchanged, but only integers are compared with the exact literal.
+                false => !may_round_to_integer(text),
+            };
+        }
+    }
+    if changed_names.is_empty() || keeps_meaning && Filter::parse(text, schema).is_ok() {
+        return Ok(());
+    }
+    Err(Error::conflict(format!(
+        "version {version} deleted by the filter `{text:.200}`, whose column {} has since widened, so \
+         if_greater cannot resolve it; import a source that reflects it, with that or a later since_version",
+        changed_names.join(" or ")
+    )))
+}
+
+/// Whether the filter `text` may have a fraction that is an integer in `f64`, which keeps 15 digits.
+fn may_round_to_integer(text: &str) -> bool {
+    let text = text.to_ascii_lowercase();
+    text.split(|it| !"0123456789.e+-".contains(it))
+        .any(|number| {
+            (number.len() > 16 || number.contains("e-"))
+                && number.contains(['.', 'e'])
+                && number.parse::<f64>().is_ok_and(|it| it.fract() == 0.0)
+        })
+}
 
 /// Returns filters that are together true for the rows of any of `texts`.
 fn unite_filters(texts: &[String], schema: &Schema) -> impl Iterator<Item = Result<Filter>> {
@@ -59,6 +104,9 @@ pub(crate) fn run_filter_task(lease: &Lease, files: &AttemptFiles) -> Result<Tas
     let source = Vec::from_iter(assignment.slices.iter().map(|it| it.fragment.clone()));
     let (mut deleted, mut texts) = (RowSet::default(), BTreeSet::new());
     visit_deletes(files, &parameters.delete_files, &mut |deletes| {
+        for filter in &deletes.widenable_filters {
+            check_filter_meaning(filter, schema)?;
+        }
         texts.extend(deletes.filters);
         Ok(())
     })?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use stagedex_build::{
     Deletes, HistoryOutput, HistoryParameters, INTERMEDIATE_FILE_PREFIX, MATCHED_ROW_BYTES, RowSet,
-    extend_columns,
+    WidenableFilter, extend_columns,
 };
 use stagedex_core::{
     Error, FileRef, FileSource, Fragment, FragmentSlice, Key, Result, TaskOutput, codec,
@@ -24,7 +24,7 @@ use stagedex_writer::{
 
 use crate::context::{AttemptFiles, FragmentFiles};
 use crate::key_rows::{format_key, read_keys};
-use crate::source_filters::match_filters;
+use crate::source_filters::{check_filter_meaning, match_filters};
 use crate::table_versions::TableVersions;
 
 /// A task holds the keys of the rows that one version replaces or deletes.
@@ -186,6 +186,7 @@ impl History<'_> {
             match parse_filter(text, manifest)? {
                 (_, Some(keys)) => listed_keys.extend(keys),
                 (filter, None) => {
+                    self.record_widenable_filter(text, &filter.columns(), manifest)?;
                     match list_possible_keys(&filter, manifest) {
                         Some(keys) => self.deletes.keyed_filters.push((text.clone(), keys)),
                         None => self.deletes.filters.push(text.clone()),
@@ -245,6 +246,29 @@ impl History<'_> {
         // An upsert replaces all rows of its key, so it leaves no row of `since_version` beside its own.
         if operation != Operation::Upsert {
             self.deletes.updated_keys.extend(rows.into_keys());
+        }
+        Ok(())
+    }
+
+    /// Checks the filter `text` of the version `manifest`, which tests the columns `names`. The tasks that
+    /// apply it check it again, because their schema may be wider than this task's.
+    fn record_widenable_filter(
+        &mut self,
+        text: &str,
+        names: &[&str],
+        manifest: &Manifest,
+    ) -> Result<()> {
+        let columns = manifest.schema.columns.iter();
+        let columns = columns.filter(|it| it.can_widen && names.contains(&it.name.as_str()));
+        let columns = Vec::from_iter(columns.cloned());
+        if !columns.is_empty() {
+            let filter = WidenableFilter {
+                version: manifest.version.number,
+                text: text.into(),
+                columns,
+            };
+            check_filter_meaning(&filter, &self.versions.lease.assignment.schema)?;
+            self.deletes.widenable_filters.push(filter);
         }
         Ok(())
     }
