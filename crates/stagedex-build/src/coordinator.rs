@@ -109,17 +109,16 @@ impl Coordinator {
         run_in_term(&term, submission::plan_build(&term, table, request, fleet)).await
     }
 
-    /// Returns what `table` would need of the query tier after a build on `fleet`, and its shard count.
+    /// Returns what `table` would need of the query tier after the build, and its shard count.
     pub async fn preview_shards(
         &self,
         table: &str,
         request: &BuildRequest,
-        fleet: FleetSummary,
     ) -> Result<(TableDemand, u32)> {
         let term = self.get_term()?;
         let (build, manifest) =
             run_in_term(&term, submission::resolve_build(&term, table, request)).await?;
-        Ok(build.preview_shards(&term.options, fleet, &manifest))
+        Ok(build.preview_shards(&term.options, &manifest))
     }
 
     /// Starts a build. A repeat with the same `idempotency_key` returns the first build.

@@ -69,8 +69,8 @@ impl IndexBuild {
         manifest: &Manifest,
     ) -> Result<Vec<JobPlan>> {
         self.count_row_ranges(options)?;
-        let mut plans = Vec::from_iter(self.plan_compaction_job(options, fleet, manifest)?);
-        let shard_map = self.choose_shards(options, fleet, manifest);
+        let mut plans = Vec::from_iter(self.plan_compaction_job(options, manifest)?);
+        let shard_map = self.choose_shards(options, manifest);
         plans.extend(self.plan_indexes(
             options,
             fleet,
@@ -85,7 +85,6 @@ impl IndexBuild {
     fn plan_compaction_job(
         &self,
         options: &CoordinatorOptions,
-        fleet: FleetSummary,
         manifest: &Manifest,
     ) -> Result<Option<JobPlan>> {
         let purge = self.request.purge;
@@ -93,7 +92,7 @@ impl IndexBuild {
         if !purge && (manifest.indexes.is_empty() || !self.replaces_all_indexes(manifest)) {
             return Ok(None);
         }
-        let mut shard_map = self.choose_shards(options, fleet, manifest);
+        let mut shard_map = self.choose_shards(options, manifest);
         let groups = select_rebuild_groups(&manifest.fragments.to_vec(), &mut shard_map, purge);
         Ok(plan_rewrites(&manifest.schema, &groups))
     }
@@ -159,7 +158,7 @@ impl IndexBuild {
         view: &BuildView<'_>,
         compaction: &JobPlan,
     ) -> Result<Vec<JobPlan>> {
-        let mut shard_map = self.choose_shards(view.options, view.fleet, &view.latest);
+        let mut shard_map = self.choose_shards(view.options, &view.latest);
         let all_shards = shard_map.group_fragments(&view.latest.fragments.to_vec());
         let source_ids = compaction.fragments.iter().map(|it| it.id).collect();
         let (shards, mut plans) = (exclude_fragments(&all_shards, &source_ids), Vec::new());
@@ -231,18 +230,13 @@ impl IndexBuild {
 
     /// Returns the current map if possible, because query nodes then keep all that they hold of each
     /// fragment, and the segments of other indexes stay within one shard each.
-    fn choose_shards(
-        &self,
-        options: &CoordinatorOptions,
-        fleet: FleetSummary,
-        manifest: &Manifest,
-    ) -> ShardMap {
+    fn choose_shards(&self, options: &CoordinatorOptions, manifest: &Manifest) -> ShardMap {
         let current = ShardMap::from_manifest(manifest);
         let shard_count = match self.request.shard_count {
             Some(shard_count) => shard_count,
             None if self.replaces_all_indexes(manifest) => options
                 .publisher
-                .choose_shard_count(&self.estimate_demand(options, fleet, manifest)),
+                .choose_shard_count(&self.estimate_demand(options, manifest)),
             None => return current,
         };
         let shard_count = shard_count.min(manifest.fragments.len() as u32);
@@ -257,24 +251,17 @@ impl IndexBuild {
     pub fn preview_shards(
         &self,
         options: &CoordinatorOptions,
-        fleet: FleetSummary,
         manifest: &Manifest,
     ) -> (TableDemand, u32) {
         (
-            self.estimate_demand(options, fleet, manifest),
-            self.choose_shards(options, fleet, manifest).count_shards(),
+            self.estimate_demand(options, manifest),
+            self.choose_shards(options, manifest).count_shards(),
         )
     }
 
-    fn estimate_demand(
-        &self,
-        options: &CoordinatorOptions,
-        fleet: FleetSummary,
-        manifest: &Manifest,
-    ) -> TableDemand {
+    fn estimate_demand(&self, options: &CoordinatorOptions, manifest: &Manifest) -> TableDemand {
         TableDemand {
             replica_count: self.request.replica_count.unwrap_or(manifest.replica_count),
-            worker_thread_count: fleet.parallelism,
             ..estimate_demand(options, manifest, self.list_specs(manifest))
         }
     }
@@ -369,8 +356,7 @@ impl BuildKind for IndexBuild {
             self.list_specs(&view.latest).len(),
         )
         .map_err(Error::conflict)?;
-        let Some(compaction) = self.plan_compaction_job(view.options, view.fleet, &view.latest)?
-        else {
+        let Some(compaction) = self.plan_compaction_job(view.options, &view.latest)? else {
             return Ok(Vec::new());
         };
         let mut plans = self.plan_beside_compaction(view, &compaction)?;
@@ -381,7 +367,7 @@ impl BuildKind for IndexBuild {
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         let logged = view.logged;
         let shard_map = if logged.list_index_jobs().next().is_none() {
-            self.choose_shards(view.options, view.fleet, &view.latest)
+            self.choose_shards(view.options, &view.latest)
         } else if logged.find_unindexed_compaction().is_some() {
             create_shard_map(view)
         } else {

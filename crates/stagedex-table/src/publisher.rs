@@ -24,8 +24,6 @@ pub struct TableDemand {
     pub current_shard_count: u32,
     /// If false, `current_shard_count` only follows the size of the data.
     pub is_indexed: bool,
-    /// The threads that write the index files, or 0 if unknown.
-    pub worker_thread_count: u32,
 }
 
 /// How writers and the leader reach the query tier. Safety never depends on it.

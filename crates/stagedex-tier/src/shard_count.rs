@@ -1,5 +1,5 @@
 //! Chooses a table's shard count, and tells whether the tier has room for its rebuild.
-//! See `journal/shard-count.md` and `journal/loading-shards.md`.
+//! See `journal/shard-count.md`.
 
 use std::collections::BTreeMap;
 
@@ -16,13 +16,6 @@ const DEFAULT_CAPACITY: Capacity = Capacity {
     disk_bytes: 256 << 30,
     thread_count: 8,
 };
-
-/// A node loads as fast as this many worker threads write index files.
-const WORKER_THREADS_PER_SHARD: u32 = 50;
-/// A node loads this in a few seconds.
-const MIN_LOADING_SHARD_BYTES: u64 = 1 << 30;
-/// A query waits for its slowest shard, so loading time alone justifies no more.
-const MAX_LOADING_SHARD_COUNT: u32 = 8;
 
 /// What fits on the nodes, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,34 +70,12 @@ impl TierSize {
             .unwrap_or(TierFit::Insufficient)
     }
 
-    /// Returns the shards with which loading keeps up with the workers. Only a table's first build
-    /// adds any, since more expensive queries could overload a tier that already serves the table.
-    fn count_loading_shards(self, demand: &TableDemand) -> u32 {
-        let shard_count = if demand.is_indexed {
-            demand.current_shard_count
-        } else {
-            // With a spare owner, a commit does not wait for the slowest node.
-            let max_count = self.node_count / (demand.replica_count + 1);
-            max_count.min(
-                demand
-                    .worker_thread_count
-                    .div_ceil(WORKER_THREADS_PER_SHARD),
-            )
-        };
-        let index_bytes = demand.resident_bytes + demand.index_range_bytes;
-        let max_count = (index_bytes / MIN_LOADING_SHARD_BYTES).min(MAX_LOADING_SHARD_COUNT.into());
-        shard_count.min(max_count as u32)
-    }
-
-    /// Each shard costs every query a task, so a table gets only those that memory or loading needs.
+    /// Each shard costs every query a task, so further nodes give replicas and not shards.
     fn choose_shard_count(self, demand: &TableDemand) -> u32 {
         let min_count = count_min_shards(demand, self.capacity);
         let has_capacity = |&count: &u32| self.find_fit(demand, count) == TierFit::RebuildInMemory;
         if let Some(shard_count) = (min_count..=self.node_count).find(has_capacity) {
-            let loading_count = self.count_loading_shards(demand).max(shard_count);
-            return Some(loading_count)
-                .filter(has_capacity)
-                .unwrap_or(shard_count);
+            return shard_count;
         }
         // Both counts give a node the least share. With the second, it has several shards, and so
         // keeps serving one while a rebuild displaces the others.
@@ -276,43 +247,9 @@ mod tests {
             assert!(choose_shard_count(tier, &create_demand(37, 5)) >= 5);
         }
         assert_eq!(
-            create_tier(24, 0).choose_shard_count(&create_demand(1, 5)),
+            create_tier(24, 0).choose_shard_count(&create_demand(8, 5)),
             1
         );
-    }
-
-    #[test]
-    fn first_build_adds_shards_until_loading_keeps_up_with_the_workers() {
-        let choose = |(resident_gib, node_count, worker_thread_count)| {
-            let demand = TableDemand {
-                is_indexed: false,
-                worker_thread_count,
-                ..create_demand(resident_gib, 1)
-            };
-            create_tier(node_count, 0).choose_shard_count(&demand)
-        };
-        let large_fleets = [(13, 24, 400), (13, 24, 388), (13, 300, 4000)];
-        assert_eq!(large_fleets.map(choose), [8; 3]);
-        let few_threads = [(13, 24, 200), (13, 24, 32), (9, 24, 32)];
-        assert_eq!(few_threads.map(choose), [4, 2, 1]);
-        let few_nodes = [(9, 12, 400), (9, 5, 400)];
-        assert_eq!(few_nodes.map(choose), [4, 1]);
-        let other_sizes = [(3, 24, 400), (1, 24, 400), (570, 300, 4000)];
-        assert_eq!(other_sizes.map(choose), [3, 1, 64]);
-    }
-
-    #[test]
-    fn rebuild_neither_adds_nor_removes_shards_for_loading() {
-        for (current_count, node_count) in [(2, 24), (8, 24), (8, 4)] {
-            for worker_thread_count in [1, 400] {
-                let demand = TableDemand {
-                    worker_thread_count,
-                    ..create_demand(13, current_count)
-                };
-                let actual = create_tier(node_count, 0).choose_shard_count(&demand);
-                assert_eq!(actual, current_count);
-            }
-        }
     }
 
     #[test]

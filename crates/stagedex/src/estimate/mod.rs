@@ -55,7 +55,7 @@ pub(crate) async fn plan_build(
         (u64::from(workers.parallelism) * connected_count).div_ceil(connected.parallelism.into());
     let mut work = BuildWork::from_jobs(&jobs, worker_count)?;
     drop(jobs);
-    let (demand, shard_count) = leader.preview_shards(table, request, workers).await?;
+    let (demand, shard_count) = leader.preview_shards(table, request).await?;
     let shard_plan = match fleet.query_node_count {
         Some(node_count) => peers.plan_shards(&demand, Some(node_count.get()), request.shard_count),
         None => peers.plan_shards(&demand, None, Some(shard_count)),
