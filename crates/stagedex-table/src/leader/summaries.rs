@@ -141,14 +141,12 @@ impl<'a> Summaries<'a> {
         let expirable_count = first_spans
             .take_while(|it| it.first_version.as_ref().is_none_or(&is_expirable))
             .count();
-        summaries
-            .fill_filter(
-                snapshot,
-                &expired_ids[swept_count..],
-                &spans[expirable_count..],
-            )
-            .await?;
-        Ok(summaries)
+        let (expired_ids, spans) = (&expired_ids[swept_count..], &spans[expirable_count..]);
+        match summaries.fill_filter(snapshot, expired_ids, spans).await {
+            // A damaged manifest leaves the filter empty, and the sweep reports it in the same way.
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => Ok(summaries),
+        }
     }
 
     /// Returns the serial from which on the listing omits manifests.
