@@ -52,9 +52,11 @@ pub(crate) fn check_displacement(reports: &[Report]) -> Displacement {
     }
     let table_loads = match served_owner_count {
         _ if !lacks_room => Vec::new(),
-        // The assignment may leave each served shard any one of its owners.
+        // Every new node also owns a served shard. With a factor of `count`, further nodes would
+        // never end the wait, so it is at most that of a switch in two halves.
         Some(count) => {
-            let factor = UNCACHED_COST_FACTOR.max(count as f64);
+            let max_factor = 2.0 * FEWER_REPLICAS_COST_FACTOR;
+            let factor = (count as f64).clamp(UNCACHED_COST_FACTOR, max_factor);
             let scale = |it: &&Report| (it.key, it.progress.table_utilization * factor);
             live.iter().map(scale).collect()
         }
@@ -132,4 +134,39 @@ fn predict_table_loads(reports: &[&Report]) -> Vec<(NodeKey, f64)> {
         loads
     };
     [false, true].into_iter().flat_map(predict_loads).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All nodes own the only served shard, share `busy_thread_count`, and lack room for its split.
+    fn check_split(node_count: usize, busy_thread_count: f64) -> Displacement {
+        let utilization = busy_thread_count / node_count as f64;
+        let create_report = |key| Report {
+            key: NodeKey(key as u64),
+            health: Health::Healthy,
+            thread_count: 1,
+            is_only_slow: false,
+            is_stalled: false,
+            progress: Progress {
+                state: PreparationState::Assigned {
+                    assignment_epoch: 1,
+                    shards: Vec::new(),
+                },
+                mean_utilization: utilization,
+                table_utilization: utilization,
+                crowded_shards: BTreeSet::from([0]),
+                served_owner_count: Some(node_count),
+                ..Progress::default()
+            },
+        };
+        check_displacement(&Vec::from_iter((0..node_count).map(create_report)))
+    }
+
+    #[test]
+    fn further_nodes_end_the_wait_of_a_rebuild_that_splits_a_shard() {
+        assert!(matches!(check_split(6, 2.4), Displacement::Overloading(_)));
+        assert_eq!(check_split(12, 2.4), Displacement::Allowed);
+    }
 }
