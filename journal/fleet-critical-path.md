@@ -2,7 +2,7 @@
 
 **Problem.** On 400 workers and 48 stores, a rebuild of 50M x 64 in 21,000 tasks ended its last task after 23 s. Attempts spent 58% of their time on reads, 29% on writes and 7% computing. The 82 text merges took 9 s each, and the first partition task started 3.5 s after the last shuffle task.
 
-**None of the changes below had run on a fleet when this was written.** The figures come from two models, whose scripts are not kept.
+[A fleet](fleet-400-workers.md) later ended these tasks after 14 to 20 s, against 17 to 40 for 0.5.0. The figures below come from two models, whose scripts are not kept.
 
 | Model | Method |
 | --- | --- |

@@ -25,7 +25,7 @@ Only the last row can overlap a job of 20 s, whose first final files take severa
 | Load files as they are finished | The tier already did. Their [filter codes](bugs/h128-filter-codes-after-the-last-task.md) did not. |
 | Commit before positions and refine codes are loaded | Not built. Positions are only 19% of the bytes, and the queries after the commit would read the store. |
 | Eight shards, of which each node later holds four | Not built. Queries would end up asking two nodes, but all 168 GB would still move, for 30 s in which they ask eight. |
-| **More shards** | Chosen, within limits |
+| More shards | Built in `9b6fda82`, and [removed after a fleet ran it](#on-a-fleet) |
 
 ## Both sides of more shards
 
@@ -49,7 +49,7 @@ query crosses twice if it asks another node. It shows only that such queries dep
 [0.45 ms](shard-count.md): 4.8 ms in 3 shards and 7 in 8. So the brief's test pays about 60% more CPU time for each query, for good, to commit
 about 20 s sooner. [Earlier fleets](fleet-loading.md#50m-x-64-on-128-workers) with 8 shards committed 3 to 9 s after the last task when their hosts were calm, at a p99 of 30 to 50 ms.
 
-## The rule
+## The rule that was tried
 
 The time of the tasks is proportional to rows / threads, and that of loading to rows / shards. So the shards follow the worker threads, whatever the table's size.
 
@@ -61,8 +61,6 @@ The time of the tasks is proportional to rows / threads, and that of loading to 
 | At most 8 | A query waits for its slowest shard. The table of 2 billion rows needs as many for memory, so nothing changes for it. |
 | **Only in a table's first build** | A rebuild that raised the cost of queries could overload the tier. A test of its utilization would not be safe, since rebuilds run at night. |
 | A rebuild keeps such shards, whatever its workers | One build on few workers would otherwise remove them for good. |
-
-A table that had its first index while it was small, or before its query nodes ran, needs `shard_count` once.
 
 ## The CPU time of a loaded byte
 
@@ -79,6 +77,6 @@ These are the core-seconds of a node that loads that table's 3.3 GB, alternately
 
 The noise is as large as the gain of the single download, so **that gain is not shown**.
 
-## Not measured
+## On a fleet
 
-No fleet has run these changes. By the first table, the brief's test should commit 2 to 4 s after its last task. That is an extrapolation.
+We expected a commit 2 to 4 s after the last task. [It came after 1, 22 and 37 s](fleet-400-workers.md), and the p99 was 82, 509 and 672 ms, against 55, 80 and 174 with four shards. The model had equal nodes; the fleet's hosts took up to 60% of some, and three owners cannot absorb that. A build may be slowed and a query may not, so the count follows memory alone again. `shard_count` still chooses more, which suits dedicated machines.

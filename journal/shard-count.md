@@ -16,7 +16,7 @@ nearly full tier, and 22% of the next minute's queries were refused. Reading the
 The new test of three shards on three nodes found a fifth: the greedy placement left one shard with one
 replica, because only its own owner had room. One move now frees another node.
 
-A first build on a large fleet now [adds shards for loading](loading-shards.md).
+[More shards for loading](loading-shards.md) were tried again later, and removed.
 
 ## Rejected without building
 

@@ -102,7 +102,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L113 | A repair drops commits silently | Fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
 | L115 | A forward step of the store's clock frees keys and versions | Fixed | [1](l115-forward-step-of-the-store-clock.md) |
-| L116 | A store that restarted empty accepts writes | Fixed | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
+| L116 | A store that restarted empty accepts writes | Fixed, but for a refusal on MinIO | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
 | L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
 | L118 | A skipped row widens its columns | Partly fixed | [1](l118-skipped-row-widens-columns.md) |
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
@@ -167,7 +167,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
 | A107 | The check before publishing misleads | Fixed | [1](a107-compare-ignores-counts-and-facets.md), [2](a107-superseded-adopted-index.md) |
 | A108 | Options are dropped silently | Fixed | [1](a108-dropped-options.md) |
-| A109 | With many tables, `bounded` answers are too stale | Fixed | [1](a109-many-tables-are-stale.md) |
+| A109 | With many tables, `bounded` answers are too stale | Partly fixed | [1](a109-many-tables-are-stale.md) |
 | A110 | Monitoring misleads | Fixed | [1](a110-lost-head-reported-as-absent.md), [2](a110-night-without-an-alert.md), [3](a110-recall-of-appended-rows.md), [4](a110-verify-stops-at-the-first-object.md) |
 | A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |

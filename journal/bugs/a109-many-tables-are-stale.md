@@ -13,3 +13,5 @@ Found by two independent tests by models.
 **Cost.** Up to twice the listings, since a range has 475 to 950 heads.
 
 **Left.** A node's first listing of an endpoint is still serial, and so is each listing of a store that lists in no order. One page that takes over 450 ms still counts as a slow store.
+
+**Open, from an independent test by a model.** With 2,598 tables on MinIO and busy cores, a node without pushes gave two old versions and a `staleness_ms` of up to 5,529, against none and 1,538 with 0.5.0. MinIO used over 1.6 GiB in each run. Slow listings of the ranges may accumulate there; that is unconfirmed. With 1,098 tables, or on the file store, it passed.

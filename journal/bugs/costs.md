@@ -16,6 +16,17 @@ An earlier comparison, of 2aff3351, had commits after 55.1, 35.3 and 25.0 s for 
 
 An independent test by a model found two larger costs of that fix. After six small appends of longer rows, a `dot` query reads 4.8 times the bytes of 0.5.0 for the same recall, probably in `wide_lists.rs`; the median of 994 measurements is 1.09 times. With 90% of the rows deleted, or an unindexed `LIKE`, a search tests about 9 times the rows, in about twice the CPU time. The first is [now 2.2 times](../vector-fair-rounds.md#the-cost-of-wide-lists) on a similar table, and [a search takes 10 to 20% less time](../vector-search-instructions.md). Each bug's file has its other costs.
 
+Two later comparisons ran on machines without AVX-512. No query failed, and recall was as before.
+
+| Figure | 0.5.0 | 81900cda | 0.5.0 | b4a587eb |
+| --- | --- | --- | --- | --- |
+| Commit, s | 30.0, 25.9, 27.1 | 31.4, 24.1, 47.4 | 40.3, 22.0, 34.8 | 38.7, 37.3, 27.8 |
+| p99, ms | 46, 49, 36 | 78, 90, 311 | 94, 34, 54 | 843, 114, 54 |
+| CPU for each query, ms | 3.66, 3.56, 3.58 | 4.06, 3.63, 4.58 | 4.17, 3.23, 4.03 | 4.25, 4.19, 3.79 |
+| The workers' CPU, s | 245, 222, 224 | 228, 206, 265 | 272, 202, 258 | 268, 266, 238 |
+
+b4a587eb has [the faster vector search](../vector-search-instructions.md). Its commits lie within 0.5.0's range, and follow the speed of the host, which the workers' CPU time shows. At equal workers' CPU time a query costs about the same again. **The p99 is worse in five of these six pairs,** and the targets of 15 s and 50 ms are missed. The machine is saturated, so the cost of a query stands in the way.
+
 ## 0.4.0
 
 Release 0.3.0 (1f884f6) and 8d0a136 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.

@@ -57,3 +57,5 @@ The first gain is in the search, which fell from 313 to 400 ms of a group to und
 **Cost.** A key whose file has uneven gaps takes a second round of reads. Until a merge has been committed, a write scans the keys that it would have merged.
 
 **Still open.** Unordered keys cost two reads for every 2^26 rows (`known_issue_unordered_key_has_few_lookups_at_any_size`), which at 2 billion rows is 2 MB a key by arithmetic. Lookups that are partitioned by hash would fix it, but a file of the manifest belongs to a fragment, and each fragment would have to list all 30. That needs a new format. A write that commits alone still merges up to 250,000 keys, and sorted text keys scan one file.
+
+**On a fleet,** [2.2 billion rows with ordered keys](../fleet-400-workers.md#22-billion-short-rows) then took 661 upserts a second, with a p99 of 0.78 s. That was not repeated during a rebuild.

@@ -33,3 +33,5 @@ Until a process has seen a table, each check first lists `heads/`.
 **Tests.** `test_build_commits_no_file_that_reached_only_an_empty_store` and `test_nodes_that_started_on_an_empty_store_write_once_its_volume_is_back` failed without the fix.
 
 **Cost.** On a single custom endpoint, one small GET after each PUT that had no check, and one listing for each process. A cloud service has neither.
+
+**Open, from an independent test by a model.** On MinIO, one unconfirmed write of a node that started on the empty store creates a head there. The node then keeps to that volume, and refuses appends until it restarts.
