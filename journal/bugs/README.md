@@ -99,7 +99,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L110 | `if_greater` compares times and numbers as bytes | Fixed | [1](l110-if-greater-compares-bytes.md) |
 | L111 | Writes fit no serial order | Partly fixed | [1](l111-files-apply-out-of-order-or-in-part.md), [2](l111-refused-write-commits-later.md), [3](l111-upserting-import-serial-order.md) |
 | L112 | A commit publishes a file that was lost while its build waited | Fixed | [1](l112-files-lost-while-a-build-waits.md) |
-| L113 | A repair drops commits silently | Fixed | [1](l113-repair-discards-commits-silently.md) |
+| L113 | A repair drops commits silently | Partly fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
 | L115 | A forward step of the store's clock frees keys and versions | Fixed | [1](l115-forward-step-of-the-store-clock.md) |
 | L116 | A store that restarted empty accepts writes | Fixed, but for a refusal on MinIO | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
@@ -264,7 +264,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Open | |
-| H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
+| H104 | The wait before a commit covers the wrong files | Partly fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Open | |
 | H106 | Clients do not leave a paused node | Open | |
 | H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |

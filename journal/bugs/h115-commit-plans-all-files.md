@@ -8,4 +8,4 @@ Found by an independent test by a model.
 
 **Fix.** Views share groups of resources, and a plan omits the settled ones. [The design](../incremental-load-plan.md) has the measurements, and what still grows with the files.
 
-**Tests.** `test_cpu_time_of_a_query_node_for_an_append_does_not_grow_with_the_file_count`; tier: `plan_of_an_append_places_few_of_the_shards_resources`, `incremental_plans_stay_within_the_margin_of_full_plans`.
+**Tests.** In the tier: `plan_of_an_append_places_few_of_the_shards_resources`, `incremental_plans_stay_within_the_margin_of_full_plans`.
