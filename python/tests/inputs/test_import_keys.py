@@ -106,7 +106,8 @@ def test_replace_resolves_repeated_keys_within_the_memory_limit(testbed):
     since_version = table.import_parquet(IMPORT_PREFIX).wait()["committed_version"]
     table.add(create_revisions(keys, 4))
     job = table.import_parquet(IMPORT_PREFIX, since_version=since_version, **OPTIONS)
-    wait_until(lambda: not worker.is_running() or job.status()["state"] != "running")
+    # The import computes for over 10 s on an idle machine, and its speed is not under test.
+    wait_until(lambda: not worker.is_running() or job.status()["state"] != "running", 600)
     assert not worker.exceeds_memory_limit()
     assert job.wait()["discarded_row_count"] == len(rows)
 

@@ -9,7 +9,7 @@ import zlib
 
 import pyarrow as pa
 import pytest
-from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet, poll_until
+from harness import IMPORT_PREFIX, encode_parquet, poll_until
 from harness.proxies import create_store_error
 from pyroaring import BitMap64
 
@@ -127,9 +127,8 @@ class Importer:
     def run_import(self):
         """Return the import's error, or None."""
         job = self.table.import_parquet(self.url)
-        poll_until(
-            lambda: job.status()["state"] != "running" or not self.worker.is_running(), HANG_TIMEOUT
-        )
+        # An import computes for up to 20 s on an idle machine, and its speed is not under test.
+        poll_until(lambda: job.status()["state"] != "running" or not self.worker.is_running(), 600)
         assert not self.worker.exceeds_memory_limit()
         assert self.worker.is_running()
         status = job.status()
