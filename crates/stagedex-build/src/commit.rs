@@ -20,7 +20,6 @@ use crate::resolved_rows::KeptRows;
 use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::Term;
-use crate::upsert::collect_matched_rows;
 use crate::upsert_deletions::UpsertDeletions;
 use crate::{BuildScope, JobPlan};
 
@@ -172,7 +171,7 @@ impl PendingCommit<'_> {
             (Some(upsert), Change::Append(rows)) => (upsert, rows),
             (_, change) => return Ok(change),
         };
-        let matched = collect_matched_rows(view.logged)?;
+        let matched = upsert.collect_matched_rows(&view, &rows)?;
         let update =
             self.upsert_deletions
                 .create_update(&self.deletions, rows, &matched, &view.latest);

@@ -16,6 +16,7 @@ use crate::job::Job;
 use crate::resolution_tasks::{HISTORY_STAGE, RESOLUTION_STAGE};
 use crate::row_match::ROW_MATCH_STAGE;
 use crate::row_segments::plan_row_segments;
+use crate::row_selection::{REWRITE_STAGE, SELECTION_STAGE, Selection};
 use crate::{
     CoordinatorOptions, FieldPath, ImportPlanner, ImportRequest, JobPlan, LoggedBuild, RoundOutputs,
 };
@@ -29,32 +30,57 @@ pub(crate) fn get_import_planner(options: &CoordinatorOptions) -> Result<&dyn Im
     options.import_planner.as_deref().ok_or_else(refuse)
 }
 
-/// Returns the jobs of the [`ImportPlanner`].
-fn list_fragment_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
+/// Returns the jobs of [`ImportPlanner::plan_round`].
+pub(crate) fn list_fragment_jobs(logged: &LoggedBuild) -> impl Iterator<Item = &Job> {
+    const OTHER_STAGES: [&str; 5] = [
+        HISTORY_STAGE,
+        RESOLUTION_STAGE,
+        ROW_MATCH_STAGE,
+        SELECTION_STAGE,
+        REWRITE_STAGE,
+    ];
     let is_fragment_job = |Job { plan, .. }: &&Job| {
         !plan.has_index()
             && plan.fragments.is_empty()
-            && ![HISTORY_STAGE, RESOLUTION_STAGE, ROW_MATCH_STAGE].contains(&plan.get_first_stage())
+            && !OTHER_STAGES.contains(&plan.get_first_stage())
     };
     logged.list_jobs().filter(is_fragment_job)
 }
 
-fn list_outputs(logged: &LoggedBuild) -> Vec<RoundOutputs> {
+/// Returns the jobs from whose outputs the fragments of the commit follow.
+fn list_committed_jobs(logged: &LoggedBuild) -> Vec<&Job> {
+    let selection = Selection::find_rewritten(logged).into_iter();
+    let jobs = list_fragment_jobs(logged).chain(selection.flat_map(Selection::list_jobs));
+    jobs.collect()
+}
+
+pub(crate) fn list_outputs<'a>(jobs: impl IntoIterator<Item = &'a Job>) -> Vec<RoundOutputs> {
     let list = |job: &Job| {
         job.list_accepted()
             .map(|accepted| accepted.output.clone())
             .collect()
     };
-    list_fragment_jobs(logged).map(list).collect()
+    jobs.into_iter().map(list).collect()
 }
 
 /// Makes `plans` number the new fragments from 0, and depend on the rounds that wrote them.
-pub(crate) fn link_to_fragments(logged: &LoggedBuild, mut plans: Vec<JobPlan>) -> Vec<JobPlan> {
+pub(crate) fn link_to_fragments(logged: &LoggedBuild, plans: Vec<JobPlan>) -> Vec<JobPlan> {
+    link_to_jobs(&Vec::from_iter(list_fragment_jobs(logged)), plans)
+}
+
+/// Like [`link_to_fragments`], for the fragments of `jobs`.
+pub(crate) fn link_to_jobs(jobs: &[&Job], mut plans: Vec<JobPlan>) -> Vec<JobPlan> {
     for plan in &mut plans {
         plan.first_new_ordinal = Some(0);
-        plan.inputs = list_fragment_jobs(logged).map(Job::to_input).collect();
+        plan.inputs = jobs.iter().map(|job| job.to_input()).collect();
     }
     plans
+}
+
+/// Whether `plan` builds segments of the fragments of `jobs`.
+fn indexes_fragments_of(jobs: &[&Job], plan: &JobPlan) -> bool {
+    let inputs = plan.inputs.iter().map(|input| input.job);
+    plan.has_index() && inputs.eq(jobs.iter().map(|job| job.number))
 }
 
 pub(crate) struct Import {
@@ -63,9 +89,15 @@ pub(crate) struct Import {
 }
 
 impl Import {
+    /// Returns all rows of the source.
     pub fn collect_rows(&self, view: &BuildView<'_>) -> Result<NewRows> {
+        self.collect_job_rows(view, &Vec::from_iter(list_fragment_jobs(view.logged)))
+    }
+
+    fn collect_job_rows(&self, view: &BuildView<'_>, jobs: &[&Job]) -> Result<NewRows> {
         let planner = get_import_planner(view.options)?;
-        let mut rows = planner.collect_rows(&self.base.schema, &list_outputs(view.logged))?;
+        let rounds = list_outputs(jobs.iter().copied());
+        let mut rows = planner.collect_rows(&self.base.schema, &rounds)?;
         rows.fragments.retain(|fragment| fragment.row_count > 0);
         rows.add_optional_columns(&view.latest.schema);
         Ok(rows)
@@ -77,7 +109,10 @@ impl Import {
         let planner = get_import_planner(view.options)?;
         // This leader may allow less than the one that accepted the request.
         planner.authorize_request(request)?;
-        let (rounds, memory_bytes) = (list_outputs(view.logged), view.fleet.task_memory_bytes);
+        let (rounds, memory_bytes) = (
+            list_outputs(list_fragment_jobs(view.logged)),
+            view.fleet.task_memory_bytes,
+        );
         let Some(graph) = planner.plan_round(request, schema, &rounds, memory_bytes)? else {
             return Ok(None);
         };
@@ -87,30 +122,38 @@ impl Import {
     }
 
     pub fn has_row_order(&self, view: &BuildView<'_>) -> Result<bool> {
-        get_import_planner(view.options)?.has_row_order(&list_outputs(view.logged))
+        get_import_planner(view.options)?
+            .has_row_order(&list_outputs(list_fragment_jobs(view.logged)))
     }
 
     /// See [`ImportPlanner::list_missing_columns`].
     pub fn list_missing_columns(&self, view: &BuildView<'_>) -> Result<Vec<FieldPath>> {
         let planner = get_import_planner(view.options)?;
-        planner.list_missing_columns(&self.request, &self.base.schema, &list_outputs(view.logged))
+        planner.list_missing_columns(
+            &self.request,
+            &self.base.schema,
+            &list_outputs(list_fragment_jobs(view.logged)),
+        )
     }
 
     /// Plans the segments of each index of the latest version that has none yet.
     fn plan_segments(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
-        let latest = &view.latest;
+        let (latest, jobs) = (&view.latest, list_committed_jobs(view.logged));
         let is_planned = |index: &Index| {
             view.logged.list_jobs().any(|Job { plan, .. }| {
-                plan.spec.name == index.spec.name && plan.extended_build == Some(index.build_id)
+                plan.spec.name == index.spec.name
+                    && plan.extended_build == Some(index.build_id)
+                    && indexes_fragments_of(&jobs, plan)
             })
         };
         let indexes = Vec::from_iter(latest.indexes.iter().filter(|index| !is_planned(index)));
-        let round_count = view.logged.count_rounds(JobPlan::has_index);
+        let round_count = (view.logged).count_rounds(|plan| indexes_fragments_of(&jobs, plan));
         if !latest.auto_index || indexes.is_empty() || round_count >= MAX_INDEX_ROUND_COUNT {
             return Ok(Vec::new());
         }
-        let rows = self.collect_rows(view)?;
-        plan_row_segments(view.options, view.fleet, latest, &indexes, &rows)
+        let rows = self.collect_job_rows(view, &jobs)?;
+        let plans = plan_row_segments(view.options, view.fleet, latest, &indexes, &rows)?;
+        Ok(link_to_jobs(&jobs, plans))
     }
 }
 
@@ -132,17 +175,22 @@ impl BuildKind for Import {
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         match self.plan_fragments(view)? {
             Some(plan) => Ok(vec![plan]),
-            None => Ok(link_to_fragments(view.logged, self.plan_segments(view)?)),
+            None => self.plan_segments(view),
         }
     }
 
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
-        let mut rows = self.collect_rows(view)?;
-        for job in view.logged.list_index_jobs() {
-            job.attach_derived_files(&mut rows.fragments);
+        let jobs = list_committed_jobs(view.logged);
+        let mut rows = self.collect_job_rows(view, &jobs)?;
+        for job in view.logged.list_jobs() {
+            if indexes_fragments_of(&jobs, &job.plan) {
+                job.attach_derived_files(&mut rows.fragments);
+            }
         }
         for index in &view.latest.indexes {
-            let built = view.logged.collect_index(&index.spec, Some(index.build_id));
+            let built = view.logged.collect_index_part(&index.spec, |plan| {
+                plan.extended_build == Some(index.build_id) && indexes_fragments_of(&jobs, plan)
+            });
             if !built.segments.is_empty() {
                 rows.segments.push(RowSegments {
                     index_name: built.spec.name,

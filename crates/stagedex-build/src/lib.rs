@@ -56,6 +56,7 @@ mod resolved_rows;
 mod retry;
 mod row_match;
 mod row_segments;
+mod row_selection;
 pub mod scheduler;
 mod sharding;
 mod staging;
@@ -99,6 +100,7 @@ pub use resolution_tasks::{
 };
 pub use resolved_rows::decode_comparison_message;
 pub use row_match::{MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck, RowSet};
+pub use row_selection::{REWRITE_STAGE, SELECTION_STAGE};
 pub use statistics::{AttemptTotals, LeaderStatistics, TableStatistics};
 pub use status::{
     AttemptOutcome, AttemptRecord, AttemptTimes, BuildState, BuildStatus, BuildTimeline,

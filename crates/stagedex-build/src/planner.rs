@@ -8,7 +8,7 @@ use stagedex_core::{
 };
 use stagedex_table::{Manifest, NewRows};
 
-use crate::ImportRequest;
+use crate::{ImportRequest, RowSet};
 
 /// Maps an index definition to a task graph.
 pub trait SegmentPlanner: Send + Sync + 'static {
@@ -61,6 +61,20 @@ pub trait ImportPlanner: Send + Sync + 'static {
         task_memory_bytes: u64,
     ) -> Result<Option<TaskGraph>>;
 
+    /// Returns the next round that keeps `excluded_rows` from widening `schema`, if one is needed. They
+    /// are addresses in the fragments of [`Self::plan_round`], whose `rounds` may be followed by that of
+    /// [`crate::SELECTION_STAGE`].
+    fn plan_selection(
+        &self,
+        _request: &ImportRequest,
+        _schema: &Schema,
+        _rounds: &[RoundOutputs],
+        _excluded_rows: &RowSet,
+        _task_memory_bytes: u64,
+    ) -> Result<Option<TaskGraph>> {
+        Ok(None)
+    }
+
     /// Returns the columns of `schema` that no object has, once `rounds` are complete. For an upsert of
     /// plain objects, it returns those that any lacks. It also returns the struct fields that a row omits.
     fn list_missing_columns(
@@ -80,6 +94,6 @@ pub trait ImportPlanner: Send + Sync + 'static {
     /// Returns the locations that the task reads, or none if this planner did not plan it.
     fn list_inputs(&self, assignment: &TaskAssignment) -> Vec<String>;
 
-    /// Returns the rows that `rounds` have written, without segments.
+    /// Returns the rows that `rounds` have written last, without segments.
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows>;
 }

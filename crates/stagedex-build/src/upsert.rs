@@ -8,7 +8,7 @@
 //! | A restore is a conflict | It misses the revived rows of fragments that it has matched |
 
 use stagedex_core::{Error, FragmentId, Result};
-use stagedex_table::{Change, Head, Manifest};
+use stagedex_table::{Change, Head, Manifest, NewRows};
 
 use crate::build_kind::{BuildKind, BuildView};
 use crate::import::{Import, link_to_fragments};
@@ -16,6 +16,7 @@ use crate::job::Job;
 use crate::join_plan::JoinPlanner;
 use crate::replacement::list_missing_columns;
 use crate::resolved_rows::{decode_comparison_message, decode_outputs};
+use crate::row_selection::{plan_selection, translate_discarded_rows};
 use crate::{
     JobPlan, LoggedBuild, MatchOutput, MatchParameters, MatchedRows, ROW_MATCH_STAGE, Recheck,
     RowSet,
@@ -40,8 +41,12 @@ struct Matches {
 
 impl Matches {
     fn from_log(logged: &LoggedBuild) -> Result<Self> {
+        Self::from_jobs(list_match_jobs(logged))
+    }
+
+    fn from_jobs<'a>(jobs: impl Iterator<Item = &'a Job>) -> Result<Self> {
         let (mut matches, mut applied) = (Self::default(), RowSet::default());
-        for job in list_match_jobs(logged) {
+        for job in jobs {
             for output in decode_outputs::<MatchOutput>(job) {
                 let output = output?;
                 if job.plan.is_catch_up {
@@ -60,15 +65,20 @@ impl Matches {
         matches.undecided = matches.skipped.intersect_rows(&applied);
         Ok(matches)
     }
+
+    fn into_matched_rows(mut self) -> MatchedRows {
+        self.skipped.add_rows(self.repeated);
+        MatchedRows {
+            replaced: self.replaced,
+            discarded: self.skipped,
+        }
+    }
 }
 
-pub(crate) fn collect_matched_rows(logged: &LoggedBuild) -> Result<MatchedRows> {
-    let mut matches = Matches::from_log(logged)?;
-    matches.skipped.add_rows(matches.repeated);
-    Ok(MatchedRows {
-        replaced: matches.replaced,
-        discarded: matches.skipped,
-    })
+/// Returns the rows of the source that the jobs with a number below `end_number` discard.
+pub(crate) fn collect_discarded_rows(logged: &LoggedBuild, end_number: u32) -> Result<RowSet> {
+    let jobs = list_match_jobs(logged).take_while(|job| job.number < end_number);
+    Ok(Matches::from_jobs(jobs)?.into_matched_rows().discarded)
 }
 
 /// Returns the version of the last round if it skipped a row, and `latest` may have lost a row since.
@@ -153,10 +163,26 @@ impl UpsertingImport {
         Ok(plans)
     }
 
-    /// Whether the complete jobs have matched every fragment of the latest version.
+    /// Returns what the commit of `rows` deletes. They are those of [`BuildKind::create_change`].
+    pub fn collect_matched_rows(
+        &self,
+        view: &BuildView<'_>,
+        rows: &NewRows,
+    ) -> Result<MatchedRows> {
+        let mut matched = Matches::from_log(view.logged)?.into_matched_rows();
+        matched.discarded =
+            translate_discarded_rows(&self.0, view, matched.discarded, &rows.fragments)?;
+        Ok(matched)
+    }
+
+    /// Whether the complete jobs have matched every fragment of the latest version, and have written
+    /// every row that applies.
     pub fn has_matched_latest(&self, view: &BuildView<'_>) -> Result<bool> {
         let is_restored = view.latest.restore_version > self.0.base.version.number;
-        Ok(!is_restored && view.logged.is_complete() && self.plan_matches(view)?.is_empty())
+        Ok(!is_restored
+            && view.logged.is_complete()
+            && self.plan_matches(view)?.is_empty()
+            && plan_selection(&self.0, view)?.is_none())
     }
 }
 
@@ -177,12 +203,14 @@ impl BuildKind for UpsertingImport {
         if let Some(plan) = self.0.plan_fragments(view)? {
             return Ok(vec![plan]);
         }
-        let mut plans = self.0.plan_round(view)?;
         let is_first_round = list_match_jobs(view.logged).next().is_none();
         if is_first_round || Matches::from_log(view.logged)?.undecided.count_rows() > 0 {
-            plans.extend(self.plan_matches(view)?);
+            return Ok([self.0.plan_round(view)?, self.plan_matches(view)?].concat());
         }
-        Ok(plans)
+        match plan_selection(&self.0, view)? {
+            Some(plan) => Ok(vec![plan]),
+            None => self.0.plan_round(view),
+        }
     }
 
     fn plan_catch_up(&self, view: &BuildView<'_>, min_row_count: u64) -> Result<Vec<JobPlan>> {
@@ -197,7 +225,7 @@ impl BuildKind for UpsertingImport {
     }
 
     fn count_discarded_rows(&self, logged: &LoggedBuild) -> Result<u64> {
-        Ok(collect_matched_rows(logged)?.discarded.count_rows())
+        Ok(collect_discarded_rows(logged, u32::MAX)?.count_rows())
     }
 
     /// Returns the new rows as an append. The commit adds the deletions.

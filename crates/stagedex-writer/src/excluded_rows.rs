@@ -1,9 +1,9 @@
 //! Keeps the rows that an upsert or an update does not apply from changing the table's types.
 //!
 //! A wider type changes how stored values are read, such as a date as a timestamp. So a write that would
-//! change the schema first finds the rows that `if_greater` skips, or whose key an update does not find.
-//! If the other rows need another schema, it writes only them. It starts over if a concurrent commit
-//! makes an excluded row apply.
+//! change the schema first finds the rows that another of its rows supersedes, that `if_greater` skips,
+//! or whose key an update does not find. If the other rows need another schema, it writes only them. It
+//! starts over if a concurrent commit makes an excluded row apply.
 
 use std::sync::Arc;
 
@@ -47,6 +47,9 @@ impl RequestKeys {
     /// Adds the fragments of `search`, and returns the rows that apply. For an update, it omits those
     /// that only earlier searches matched.
     fn find_applied_rows(&mut self, search: &RowSearch<'_>) -> Result<RowOffsets> {
+        if self.operation == Operation::Upsert && self.order.is_none() {
+            return Ok(collect_rows(self.keys.rows.iter().copied()));
+        }
         let mut matches = search.match_keys(&self.keys)?;
         let skipped = match &self.order {
             Some(order) => search.extract_skipped_matches(&mut matches, order, &self.schema)?,
@@ -100,8 +103,7 @@ impl WriteTransaction<'_> {
             input,
             key_memory: self.limits.key_memory.clone(),
         };
-        let applies_all_rows = operation == Operation::Upsert && if_greater.is_none();
-        if applies_all_rows || table_schema.columns.is_empty() || all_rows.schema == *table_schema {
+        if table_schema.columns.is_empty() || all_rows.schema == *table_schema {
             return Ok((all_rows, None));
         }
         let UpdateInput {
@@ -112,6 +114,10 @@ impl WriteTransaction<'_> {
             key_budget,
             ..
         } = self.read_keys(operation, &all_rows, if_greater).await?;
+        let applies_all_keys = operation == Operation::Upsert && order.is_none();
+        if applies_all_keys && keys.rows.len() as u64 == row_count {
+            return Ok((all_rows, None));
+        }
         let keys = RequestKeys {
             operation,
             keys,

@@ -213,6 +213,19 @@ def test_deletion_vector_applies_to_each_task_of_a_large_file(source):
     assert [row["id"] for row in actual] == [key for key in keys if key % 7]
 
 
+def test_skipped_row_between_deleted_rows_widens_no_column(source):
+    source.table.add([{"id": key, "revision": 5, "price": 2} for key in (4, 14)])
+    for keys in (range(10), range(10, 20)):
+        prices = [1.5 if key % 10 in (2, 4) else float(key) for key in keys]
+        rows = {"id": keys, "revision": [1] * 10, "price": prices}
+        source.write_rows(rows, configuration=WITH_VECTORS)
+    for file in source.find_actions("add"):
+        source.delete_positions(file, [0, 2, 9], "i")
+    source.import_rows(mode="upsert", if_greater="revision")
+    expected = [2 if key % 10 == 4 else key for key in range(20) if key % 10 not in (0, 2, 9)]
+    assert repr([row["price"] for row in read_table(source.table)]) == repr(expected)
+
+
 def test_invalid_row_is_located_by_its_position_in_the_file(source):
     rows = {"id": range(9), "embedding": [[1.0] * (3 if key == 7 else 2) for key in range(9)]}
     source.write_rows(rows, configuration=WITH_VECTORS)

@@ -8,7 +8,8 @@ import threading
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import wait_for
+from harness import IMPORT_PREFIX, encode_parquet, wait_for
+from stagedex import ScalarIndex
 
 STORED_ROWS = [
     {"id": 1, "revision": 5, "released": "2024-01-31", "price": 2, "note": None},
@@ -19,9 +20,9 @@ STALE_ROW = {"id": 1, "revision": 1, "released": "2024-01-30 10:00:00", "price":
 NEWER_ROW = {"id": 3, "revision": 6, "released": "2024-03-01", "price": 9, "note": None}
 
 
-def read_rows(table):
+def read_rows(table, limit=10):
     """Return the `repr` of each value, since 2 equals 2.0."""
-    rows = table.search().select(*STORED_ROWS[0]).consistency("strong").to_list()
+    rows = table.search().select(*STORED_ROWS[0]).consistency("strong").limit(limit).to_list()
     return format_rows(sorted(rows, key=lambda row: row["id"]))
 
 
@@ -110,3 +111,99 @@ def test_excluded_row_applies_if_a_concurrent_write_lowers_its_stored_row(
     assert result.result()["row_count"] == (2 if changed_key == 1 else 1)
     prices = [row["price"] for row in read_rows(node.connect().open_table(table.name))]
     assert prices == (["1.5", "3.0", "9.0"] if changed_key == 1 else ["2", "3", "9"])
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".jsonl", ".parquet"])
+def test_superseded_row_of_an_upsert_changes_no_stored_value(cluster, table, tmp_path, suffix):
+    table.add(STORED_ROWS)
+    write_file(path := tmp_path / f"rows{suffix}", [STALE_ROW | {"id": 3}, NEWER_ROW])
+    cluster.run_command("upsert", table.name, path)
+    assert read_rows(table) == format_rows([*STORED_ROWS[:2], NEWER_ROW])
+
+
+def test_excluded_row_still_keeps_a_partition_from_its_column(cluster, table, tmp_path):
+    table.add([row | {"note": "stored"} for row in STORED_ROWS])
+    (directory := tmp_path / "rows/note=directory").mkdir(parents=True)
+    write_file(directory / "rows.jsonl", [STALE_ROW | {"note": "file"}, NEWER_ROW])
+    cluster.run_command("upsert", table.name, tmp_path / "rows", "--if-greater=revision")
+    assert [row["note"] for row in read_rows(table)] == ["'stored'", "'stored'", "None"]
+
+
+def write_objects(testbed, *objects):
+    for index, rows in enumerate(objects):
+        content = encode_parquet(pa.Table.from_pylist(rows), row_group_size=2)
+        testbed.write_object(f"incoming/{index:02}.parquet", content)
+
+
+def list_stages(status):
+    return {stage["name"] for stage in status["stages"]}
+
+
+@pytest.mark.parametrize("if_greater", ["revision", None])
+@pytest.mark.parametrize("new_price", [7.0, 7.5])
+def test_only_the_applied_rows_of_an_import_widen_columns(testbed, node, if_greater, new_price):
+    table = node.create_table(STORED_ROWS, ScalarIndex("price"))
+    new_rows = [NEWER_ROW | {"id": key, "price": new_price} for key in range(4, 44)]
+    # More than 32 objects take two tasks.
+    objects = [[STALE_ROW | {"id": row["id"]}, row] for row in [NEWER_ROW, *new_rows]]
+    write_objects(testbed, *objects, *[[STALE_ROW]] * bool(if_greater))
+    status = table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater=if_greater).wait()
+    convert = int if new_price.is_integer() else float
+    expected = [*STORED_ROWS[:2], NEWER_ROW, *new_rows]
+    expected = [row | {"price": convert(row["price"])} for row in expected]
+    assert read_rows(table, 100) == format_rows(expected)
+    assert status["discarded_row_count"] == len(objects) + bool(if_greater)
+    assert table.count_rows(f"price = {new_price}") == len(new_rows)
+    assert [index["unindexed_row_count"] for index in table.describe()["indexes"]] == [0]
+    assert table.verify()["ok"]
+
+
+def test_import_of_only_skipped_rows_changes_no_stored_value(testbed, node):
+    table = node.create_table(STORED_ROWS)
+    write_objects(testbed, [STALE_ROW])
+    table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision").wait()
+    assert read_rows(table) == format_rows(STORED_ROWS)
+
+
+def test_import_is_written_once_if_its_applied_rows_widen_the_same_columns(testbed, node):
+    table = node.create_table(STORED_ROWS)
+    write_objects(testbed, [STALE_ROW, STALE_ROW | {"id": 4}])
+    status = table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision").wait()
+    assert {"select", "rewrite"} & list_stages(status) == {"select"}
+    assert [row["price"] for row in read_rows(table)] == ["2.0", "3.0", "4.0", "1.5"]
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_prices"),
+    [
+        ({"id": 1, "revision": 0}, ["1.5", "3.0", "9.0", "9.0", "9.0"]),
+        ({"id": 2, "revision": 0}, ["2", "8", "9", "9", "9"]),
+        ({"id": 3, "revision": 7}, ["2", "3", "4", "9", "9"]),
+    ],
+)
+def test_import_follows_a_write_during_its_rewrite(testbed, change, expected_prices):
+    node = testbed.start_coordinator()
+    worker = testbed.start_worker(store_proxy=True)
+    table = node.create_table(STORED_ROWS, ScalarIndex("price"))
+    stale_rows = [STORED_ROWS[0] | {"revision": 1, "price": 1.5}, NEWER_ROW | {"id": 4}]
+    stale_rows.append(STORED_ROWS[1] | {"revision": 1, "price": 8})
+    write_objects(testbed, [*stale_rows, NEWER_ROW, NEWER_ROW | {"id": 5}])
+    jobs, is_rewriting, has_changed = [], threading.Event(), threading.Event()
+
+    def hold_rewrite(request):
+        if "rewrite" in list_stages(wait_for("the import", lambda: jobs)[0].status()):
+            is_rewriting.set()
+            has_changed.wait()
+        return request.forward()
+
+    worker.store_proxy.intercept_requests("PUT", "data", hold_rewrite)
+    jobs.append(table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision"))
+    try:
+        wait_for("the rewrite", is_rewriting.is_set, 300)
+        table.update([change])
+    finally:
+        has_changed.set()
+    jobs[0].wait()
+    assert [row["price"] for row in read_rows(table)] == expected_prices
+    assert table.count_rows("price = 9") == sum(float(price) == 9 for price in expected_prices)
+    assert table.verify()["ok"]

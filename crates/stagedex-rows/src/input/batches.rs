@@ -80,6 +80,8 @@ pub(super) fn exclude_rows(batches: RawBatches, input: &Input, mut first_row: u6
                 .filter_map(|(bit, is_kept)| is_kept.then_some(bit))
                 .collect();
         }
+        let mut is_kept = are_kept.iter();
+        batch.row_indexes.retain(|_| is_kept.next() == Some(&true));
         batch.rows = filter_record_batch(&batch.rows, &BooleanArray::from(are_kept))
             .map_err(Error::invalid_input)?;
         Ok(batch)

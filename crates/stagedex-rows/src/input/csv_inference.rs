@@ -387,10 +387,7 @@ pub(super) fn infer_kinds(
 ) -> Result<Vec<FieldKind>> {
     let indexes = Vec::from_iter(columns.iter().map(|(index, _)| *index));
     // An excluded row such as `1.2.3` still shows that the `3.10` of another is text.
-    let input = &Input {
-        excluded_rows: Default::default(),
-        ..input.clone()
-    };
+    let input = &input.with_all_rows();
     let summaries = summarize_columns(input, &indexes)?;
     let infer_kind = |(&(index, name), summary): (_, ColumnSummary)| {
         let is_key = key == Some(name);

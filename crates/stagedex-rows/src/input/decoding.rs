@@ -127,6 +127,11 @@ impl Input {
         }
     }
 
+    /// Returns the number of rows in `part` of this Parquet input, without those that a view deletes.
+    pub fn count_part_rows(&self, part: &InputPart) -> Result<u64> {
+        self.guard_decoder(|| Ok(ParquetFile::open(self)?.count_live_rows(part)))
+    }
+
     /// Returns the validated rows of `part`, in batches of at most about 8 MiB whose schema is
     /// [`crate::create_arrow_schema`] of `schema`. The iterator ends after an error.
     pub fn read_part(

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use roaring::RoaringTreemap;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 
+use super::batches::InputPart;
 use super::embeddings;
 use super::format::InputFormat;
 use super::partition_types::PartitionTypes;
@@ -29,6 +30,8 @@ pub struct Input {
     pub(super) view: Option<Arc<TableView>>,
     /// The indexes of the rows that surveys and reads leave out.
     pub(super) excluded_rows: Arc<RoaringTreemap>,
+    /// The only part of Parquet that surveys read.
+    pub(super) selected_part: Option<InputPart>,
     pub(super) format: InputFormat,
     pub(super) source: Source,
     pub(super) fingerprint: u128,
@@ -46,6 +49,7 @@ impl Input {
             string_column_names: Box::default(),
             view: None,
             excluded_rows: Arc::default(),
+            selected_part: None,
             format,
             source,
             fingerprint,
@@ -125,6 +129,31 @@ impl Input {
         assert!(self.view.is_none(), "a view has its own deleted rows");
         Self {
             excluded_rows: Arc::new(row_indexes),
+            ..self.clone()
+        }
+    }
+
+    /// Returns `part` of this Parquet input without the rows at `row_indexes`, for a table that has a
+    /// schema. They count from the start of `part`, and skip the rows that a view deletes.
+    #[must_use]
+    pub fn select_part(
+        &self,
+        part: &InputPart,
+        row_indexes: impl IntoIterator<Item = u64>,
+    ) -> Self {
+        let row_indexes = row_indexes.into_iter().map(|index| part.first_row + index);
+        Self {
+            excluded_rows: Arc::new(row_indexes.collect()),
+            selected_part: Some(part.clone()),
+            ..self.clone()
+        }
+    }
+
+    /// Undoes [`Self::without_rows`] and [`Self::select_part`].
+    pub(super) fn with_all_rows(&self) -> Self {
+        Self {
+            excluded_rows: Arc::default(),
+            selected_part: None,
             ..self.clone()
         }
     }

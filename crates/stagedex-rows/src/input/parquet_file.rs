@@ -140,6 +140,17 @@ impl ParquetFile {
         parts
     }
 
+    pub fn count_live_rows(&self, part: &InputPart) -> u64 {
+        let row_groups = self.get_row_groups()[part.row_groups.clone()].iter();
+        let row_count: u64 = row_groups.map(|it| it.num_rows() as u64).sum();
+        let count_deleted_before = |end: u64| match (&self.view, end.checked_sub(1)) {
+            (Some(view), Some(last)) => view.deleted_positions.rank(last),
+            _ => 0,
+        };
+        row_count + count_deleted_before(part.first_row)
+            - count_deleted_before(part.first_row + row_count)
+    }
+
     /// Returns the fields of all batches, or `None` if the file has no rows.
     pub fn read_fields(&self) -> Result<Option<Fields>> {
         let row_counts = self.get_row_groups().iter().map(|it| it.num_rows() as u64);

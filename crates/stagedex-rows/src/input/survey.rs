@@ -89,8 +89,9 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     Ok(())
 }
 
-/// Whether any row of `input` has a value other than null in the column `name`.
+/// Whether any row of `input`, even an excluded one, has a value other than null in the column `name`.
 pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
+    let input = &input.with_all_rows();
     if input.format.is_text() {
         let column = SurveyedColumn {
             schema_index: 0,
@@ -125,7 +126,7 @@ pub(super) fn has_values(input: &Input, name: &str) -> Result<bool> {
 
 /// Returns for each of `names` whether the rows of `input` have that column, even if only as null.
 pub(super) fn find_columns(input: &Input, names: &[String]) -> Result<Vec<bool>> {
-    let mut are_present = vec![false; names.len()];
+    let (input, mut are_present) = (&input.with_all_rows(), vec![false; names.len()]);
     if input.format.is_text() {
         let columns = Vec::from_iter(names.iter().map(|name| SurveyedColumn {
             schema_index: 0,
@@ -178,14 +179,20 @@ pub(super) fn list_json_names(input: &Input) -> Result<BTreeSet<String>> {
 
 /// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.
 fn read_columns(input: &Input, names: &[String]) -> Result<RawBatches> {
+    let part = input.selected_part.as_ref();
     let batches = match input.format {
         InputFormat::Parquet => ParquetFile::open(input)?.read_batches(Selection {
+            part,
             column_names: Some(names),
             ..Selection::default()
         })?,
         _ => ipc::read_batches(&input.source),
     };
-    Ok(exclude_rows(batches, input, 0))
+    Ok(exclude_rows(
+        batches,
+        input,
+        part.map_or(0, |it| it.first_row),
+    ))
 }
 
 /// Calls `visit` with an index into `columns` and each array of that column that has a value.

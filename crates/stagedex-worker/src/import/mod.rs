@@ -5,8 +5,10 @@
 //! ```
 //!
 //! `list` fixes the objects and their ETags, `inspect` splits each at row groups, `import` writes
-//! the fragments, and `recheck` confirms that no listed object has changed since.
+//! the fragments, and `recheck` confirms that no listed object has changed since. If an upsert would
+//! widen a column and discards rows, `select` and `rewrite` repeat `inspect` and `import` without those.
 
+mod excluded_rows;
 mod listing;
 mod object_reader;
 mod planner;
@@ -24,6 +26,7 @@ use stagedex_rows::{FieldPath, InputPart};
 use stagedex_storage::{SourceObject, SourceUrl};
 use stagedex_table::NewFragment;
 
+use self::excluded_rows::ExcludedRows;
 use self::policy::SourcePolicy;
 use self::sources::{SourceFile, SourceOptions};
 use crate::fragment_writer::{FRAGMENT_COPY_COUNT, MIN_FRAGMENT_BYTES};
@@ -76,6 +79,17 @@ enum ImportTask {
     },
     /// Outputs nothing.
     Recheck(Vec<SourceObject>),
+    /// Outputs the [`Schema`] that the parts of an `Import` require without `excluded_rows`.
+    Select {
+        parts: Vec<(SourceFile, InputPart)>,
+        excluded_rows: ExcludedRows,
+    },
+    /// Like `Import`, without `excluded_rows`.
+    Rewrite {
+        parts: Vec<(SourceFile, InputPart)>,
+        extra_buffer_bytes: u64,
+        excluded_rows: ExcludedRows,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -3,12 +3,17 @@
 use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
-use stagedex_build::{ImportMode, ImportPlanner, ImportRequest, RoundOutputs};
-use stagedex_core::{Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec};
+use stagedex_build::{
+    ImportMode, ImportPlanner, ImportRequest, REWRITE_STAGE, RoundOutputs, RowSet, SELECTION_STAGE,
+};
+use stagedex_core::{
+    Column, ColumnType, Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec,
+};
 use stagedex_rows::{FieldPath, InputPart, PartitionTypes};
 use stagedex_storage::SourceUrl;
 use stagedex_table::NewRows;
 
+use super::excluded_rows::ExcludedRows;
 use super::policy::SourcePolicy;
 use super::sources::{SourceFile, SourceFiles, SourceOptions};
 use super::{
@@ -22,7 +27,16 @@ const LIST_ROUND: usize = 0;
 const INSPECT_ROUND: usize = 1;
 const IMPORT_ROUND: usize = 2;
 const RECHECK_ROUND: usize = 3;
-const STAGE_NAMES: [&str; 4] = ["list", "inspect", "import", "recheck"];
+const SELECTION_ROUND: usize = 4;
+const REWRITE_ROUND: usize = 5;
+const STAGE_NAMES: [&str; 6] = [
+    "list",
+    "inspect",
+    "import",
+    "recheck",
+    SELECTION_STAGE,
+    REWRITE_STAGE,
+];
 
 /// A task reads its objects one after another.
 const INSPECTED_OBJECTS_PER_TASK: usize = 8;
@@ -46,6 +60,21 @@ impl ParquetImportPlanner {
             policy: SourcePolicy::new(allowed_prefixes, store_url)?,
         })
     }
+
+    fn create_parameters(
+        &self,
+        request: &ImportRequest,
+        source: SourceFiles,
+        schema: Schema,
+    ) -> Result<RoundParameters> {
+        Ok(RoundParameters {
+            source: request.source.parse()?,
+            policy: self.policy.clone(),
+            layout: source.layout,
+            schema,
+            is_upsert: request.mode == ImportMode::Upsert,
+        })
+    }
 }
 
 impl ImportPlanner for ParquetImportPlanner {
@@ -63,13 +92,7 @@ impl ImportPlanner for ParquetImportPlanner {
     ) -> Result<Option<TaskGraph>> {
         let source = decode_source(rounds)?;
         let inspections: Vec<Inspection> = decode_outputs(rounds, INSPECT_ROUND)?;
-        let parameters = RoundParameters {
-            source: request.source.parse()?,
-            policy: self.policy.clone(),
-            layout: source.layout.clone(),
-            schema: choose_schema(schema, &source, &inspections)?,
-            is_upsert: request.mode == ImportMode::Upsert,
-        };
+        let schema = choose_schema(schema, &source, &inspections)?;
         let tasks = match rounds.len() {
             LIST_ROUND => vec![ImportTask::List(SourceOptions::from_request(request)?)],
             // A snapshot may have no files, but a round needs a task.
@@ -81,32 +104,67 @@ impl ImportPlanner for ParquetImportPlanner {
                 .collect(),
             IMPORT_ROUND => group_parts(&source.files, inspections)
                 .into_iter()
-                .map(|parts| create_import_task(parts, task_memory_bytes))
+                .map(|parts| ImportTask::Import {
+                    extra_buffer_bytes: compute_extra_buffer_bytes(&parts, task_memory_bytes),
+                    parts,
+                })
                 .collect(),
             RECHECK_ROUND => vec![ImportTask::Recheck(
                 source.iterate_objects().cloned().collect(),
             )],
             _ => return Ok(None),
         };
-        let create_task = |task: &ImportTask| TaskSpec {
-            stage: 0,
-            dependencies: Vec::new(),
-            rows: 0..0,
-            memory_bytes: compute_memory_bytes(task, task_memory_bytes),
-            parameters: codec::encode(task),
-            range_index: 0,
-        };
-        Ok(Some(TaskGraph {
-            parameters: codec::encode(&parameters),
-            stages: vec![Stage {
-                name: STAGE_NAMES[rounds.len()].into(),
-                // The short rounds must not wait for the long one of another import.
-                priority: u8::from(rounds.len() != IMPORT_ROUND),
-            }],
-            tasks: tasks.iter().map(create_task).collect(),
-            segment_count: 1,
-            model_task: None,
-        }))
+        let parameters = self.create_parameters(request, source, schema)?;
+        Ok(Some(create_graph(
+            rounds.len(),
+            &parameters,
+            &tasks,
+            task_memory_bytes,
+        )))
+    }
+
+    fn plan_selection(
+        &self,
+        request: &ImportRequest,
+        table_schema: &Schema,
+        rounds: &[RoundOutputs],
+        excluded_rows: &RowSet,
+        task_memory_bytes: u64,
+    ) -> Result<Option<TaskGraph>> {
+        if !table_schema.columns.iter().any(|column| column.can_widen) {
+            return Ok(None);
+        }
+        let source = decode_source(rounds)?;
+        let inspections: Vec<Inspection> = decode_outputs(rounds, INSPECT_ROUND)?;
+        let widened = choose_schema(table_schema, &source, &inspections)?;
+        let schema = select_schema(table_schema, &widened, rounds)?;
+        if schema == widened {
+            return Ok(None);
+        }
+        let (written, mut next_id) = (decode_outputs::<WrittenRows>(rounds, IMPORT_ROUND)?, 0);
+        let groups = group_parts(&source.files, inspections).into_iter();
+        let tasks = Vec::from_iter(groups.zip(written).map(|(parts, written)| {
+            let excluded_rows =
+                ExcludedRows::from_fragments(excluded_rows, &written.fragments, &mut next_id);
+            match rounds.len() {
+                SELECTION_ROUND => ImportTask::Select {
+                    parts,
+                    excluded_rows,
+                },
+                _ => ImportTask::Rewrite {
+                    extra_buffer_bytes: compute_extra_buffer_bytes(&parts, task_memory_bytes),
+                    parts,
+                    excluded_rows,
+                },
+            }
+        }));
+        let parameters = self.create_parameters(request, source, schema)?;
+        Ok(Some(create_graph(
+            rounds.len(),
+            &parameters,
+            &tasks,
+            task_memory_bytes,
+        )))
     }
 
     fn list_missing_columns(
@@ -154,7 +212,9 @@ impl ImportPlanner for ParquetImportPlanner {
         match task {
             ImportTask::List(_) | ImportTask::Recheck(_) => vec![source.to_string()],
             ImportTask::Inspect(files) => files.iter().map(format_location).collect(),
-            ImportTask::Import { parts, .. } => parts
+            ImportTask::Import { parts, .. }
+            | ImportTask::Select { parts, .. }
+            | ImportTask::Rewrite { parts, .. } => parts
                 .iter()
                 .map(|(file, _)| format_location(file))
                 .collect(),
@@ -163,12 +223,44 @@ impl ImportPlanner for ParquetImportPlanner {
 
     fn collect_rows(&self, schema: &Schema, rounds: &[RoundOutputs]) -> Result<NewRows> {
         let source = decode_source(rounds)?;
-        let written: Vec<WrittenRows> = decode_outputs(rounds, IMPORT_ROUND)?;
+        let widened = choose_schema(schema, &source, &decode_outputs(rounds, INSPECT_ROUND)?)?;
+        let (round, schema) = match rounds.len() > REWRITE_ROUND {
+            true => (REWRITE_ROUND, select_schema(schema, &widened, rounds)?),
+            false => (IMPORT_ROUND, widened),
+        };
+        let written: Vec<WrittenRows> = decode_outputs(rounds, round)?;
         Ok(NewRows {
-            schema: choose_schema(schema, &source, &decode_outputs(rounds, INSPECT_ROUND)?)?,
+            schema,
             fragments: written.into_iter().flat_map(|it| it.fragments).collect(),
             segments: Vec::new(),
         })
+    }
+}
+
+fn create_graph(
+    round: usize,
+    parameters: &RoundParameters,
+    tasks: &[ImportTask],
+    task_memory_bytes: u64,
+) -> TaskGraph {
+    let create_task = |task: &ImportTask| TaskSpec {
+        stage: 0,
+        dependencies: Vec::new(),
+        rows: 0..0,
+        memory_bytes: compute_memory_bytes(task, task_memory_bytes),
+        parameters: codec::encode(task),
+        range_index: 0,
+    };
+    TaskGraph {
+        parameters: codec::encode(parameters),
+        stages: vec![Stage {
+            name: STAGE_NAMES[round].into(),
+            // The short rounds must not wait for the long one of another import.
+            priority: u8::from(![IMPORT_ROUND, REWRITE_ROUND].contains(&round)),
+        }],
+        tasks: tasks.iter().map(create_task).collect(),
+        segment_count: 1,
+        model_task: None,
     }
 }
 
@@ -230,7 +322,32 @@ fn choose_schema(
     Ok(schema)
 }
 
-fn create_import_task(parts: Vec<(SourceFile, InputPart)>, task_memory_bytes: u64) -> ImportTask {
+/// Returns `table_schema`, widened as the rows of the selection among `rounds` require, if there is one.
+/// `widened` holds all rows.
+fn select_schema(
+    table_schema: &Schema,
+    widened: &Schema,
+    rounds: &[RoundOutputs],
+) -> Result<Schema> {
+    let mut schema = table_schema.clone();
+    // The first lists of each part could choose another type than those of its object. Neither changes
+    // a stored value.
+    let has_lists = |column: &Column| match &column.column_type {
+        ColumnType::Arrow(name) => name.contains("List("),
+        other => matches!(other, ColumnType::Vector { .. }),
+    };
+    for (column, widened) in schema.columns.iter_mut().zip(&widened.columns) {
+        if column.is_untyped() && has_lists(widened) {
+            *column = widened.clone();
+        }
+    }
+    let selected: Vec<Schema> = decode_outputs(rounds, SELECTION_ROUND)?;
+    selected
+        .iter()
+        .try_fold(schema, |merged, it| merged.merge_types(it))
+}
+
+fn compute_extra_buffer_bytes(parts: &[(SourceFile, InputPart)], task_memory_bytes: u64) -> u64 {
     let buffer_bytes = parts.iter().map(|(_, part)| part.buffer_bytes()).max();
     // A thread has room for two tasks of `task_memory_bytes`, unless its worker is small.
     let spare_bytes = match task_memory_bytes {
@@ -238,16 +355,16 @@ fn create_import_task(parts: Vec<(SourceFile, InputPart)>, task_memory_bytes: u6
         _ => task_memory_bytes / 2,
     };
     let missing_bytes = buffer_bytes.unwrap_or(0).saturating_sub(MIN_BUFFER_BYTES);
-    ImportTask::Import {
-        parts,
-        extra_buffer_bytes: missing_bytes.min(spare_bytes),
-    }
+    missing_bytes.min(spare_bytes)
 }
 
 fn compute_memory_bytes(task: &ImportTask, task_memory_bytes: u64) -> u64 {
-    let ImportTask::Import {
+    let (ImportTask::Import {
         extra_buffer_bytes, ..
-    } = task
+    }
+    | ImportTask::Rewrite {
+        extra_buffer_bytes, ..
+    }) = task
     else {
         return DECODER_MEMORY_BYTES;
     };

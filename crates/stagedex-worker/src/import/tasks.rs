@@ -16,6 +16,7 @@ use stagedex_storage::{SourceBucket, SourceBuckets};
 use stagedex_table::{Manifest, ReadTarget, TableReader};
 use stagedex_writer::{FRAGMENT_BYTES, StoredColumns, compute_part_bytes, fix_text_columns};
 
+use super::excluded_rows::ExcludedRows;
 use super::listing::SourceListing;
 use super::object_reader::SourceReader;
 use super::sources::SourceFile;
@@ -54,8 +55,13 @@ pub(crate) fn run_import_task(
     };
     attempt.files.resume_computing()?;
     let listing = SourceListing::new(&attempt.bucket, &attempt.files);
-    let mut output = TaskOutput::default();
-    output.metadata = match codec::decode(&lease.assignment.task.parameters)? {
+    let mut files = Vec::new();
+    let mut write_fragments = |parts: &[_], extra_buffer_bytes, excluded_rows| {
+        let rows = attempt.write_fragments(parts, extra_buffer_bytes, excluded_rows)?;
+        files = list_fragment_files(&rows.fragments);
+        Result::Ok(codec::encode(&rows))
+    };
+    let metadata = match codec::decode(&lease.assignment.task.parameters)? {
         ImportTask::List(options) => {
             codec::encode(&options.list_files(&attempt.bucket, &attempt.reader, &attempt.files)?)
         }
@@ -63,14 +69,23 @@ pub(crate) fn run_import_task(
         ImportTask::Import {
             parts,
             extra_buffer_bytes,
-        } => {
-            let rows = attempt.write_fragments(&parts, extra_buffer_bytes)?;
-            output.files = list_fragment_files(&rows.fragments);
-            codec::encode(&rows)
-        }
+        } => write_fragments(&parts, extra_buffer_bytes, ExcludedRows::default())?,
         ImportTask::Recheck(objects) => listing.recheck_objects(&objects).map(|()| Bytes::new())?,
+        ImportTask::Select {
+            parts,
+            excluded_rows,
+        } => codec::encode(&attempt.select_schema(&parts, excluded_rows)?),
+        ImportTask::Rewrite {
+            parts,
+            extra_buffer_bytes,
+            excluded_rows,
+        } => write_fragments(&parts, extra_buffer_bytes, excluded_rows)?,
     };
-    Ok(output)
+    Ok(TaskOutput {
+        metadata,
+        files,
+        ..TaskOutput::default()
+    })
 }
 
 struct ImportAttempt<'a> {
@@ -124,6 +139,26 @@ impl ImportAttempt<'_> {
         Ok(())
     }
 
+    /// Returns the schema of the round, widened as `parts` require without `excluded_rows`.
+    fn select_schema(
+        &self,
+        parts: &[(SourceFile, InputPart)],
+        mut excluded_rows: ExcludedRows,
+    ) -> Result<Schema> {
+        let mut schema = self.schema.clone();
+        if schema.columns.iter().any(Column::is_untyped) {
+            fix_text_columns(&mut schema, &*self.read_latest_manifest()?);
+        }
+        for (object, part) in parts {
+            schema = self.decode_file(object, Some(part), MIN_BUFFER_BYTES, |input| {
+                excluded_rows
+                    .select_next_part(input, part)?
+                    .choose_schema(&schema)
+            })?;
+        }
+        Ok(schema)
+    }
+
     fn read_latest_manifest(&self) -> Result<Arc<Manifest>> {
         let version = self.files.block_on(async {
             let tables = TableReader::new(self.files.store.clone());
@@ -150,6 +185,7 @@ impl ImportAttempt<'_> {
         &self,
         parts: &[(SourceFile, InputPart)],
         extra_buffer_bytes: u64,
+        mut excluded_rows: ExcludedRows,
     ) -> Result<WrittenRows> {
         // No object has rows.
         if self.schema.columns.is_empty() {
@@ -170,6 +206,7 @@ impl ImportAttempt<'_> {
         let mut omitted_fields = BTreeSet::new();
         for (object, part) in parts {
             self.decode_file(object, Some(part), buffer_bytes, |input| {
+                let input = excluded_rows.select_next_part(input, part)?;
                 let input = input.with_exact_vectors(&self.lease.assignment.schema, &self.schema);
                 let absent_names = input.list_absent_columns()?;
                 let batches: Box<dyn Iterator<Item = _>> = match self.is_upsert {
