@@ -83,6 +83,9 @@ pub struct WideningLimits {
     /// Whether `has_date_text` is set for empty strings alone.
     #[serde(default)]
     pub has_only_empty_text: bool,
+    /// Whether those all were `""` in CSV, which is null in a column of any type but text.
+    #[serde(default)]
+    pub has_only_empty_fields: bool,
 }
 
 impl WideningLimits {
@@ -91,13 +94,20 @@ impl WideningLimits {
         self.has_date_text && !self.has_only_empty_text
     }
 
+    /// Whether the column has held text that only `string` and times can hold.
+    pub fn requires_text_or_time(self) -> bool {
+        self.has_date_text && !self.has_only_empty_fields
+    }
+
     /// Adds the values that `other` stands for.
     pub fn merge_limits(&mut self, other: Self) {
         let has_dates = self.has_dates() || other.has_dates();
+        let requires_text_or_time = self.requires_text_or_time() || other.requires_text_or_time();
         self.has_date_text |= other.has_date_text;
         self.has_empty_list |= other.has_empty_list;
         self.exceeds_nanosecond_range |= other.exceeds_nanosecond_range;
         self.has_only_empty_text = self.has_date_text && !has_dates;
+        self.has_only_empty_fields = self.has_date_text && !requires_text_or_time;
     }
 }
 
@@ -121,15 +131,25 @@ impl Column {
             }
     }
 
+    /// Whether the column has held only nulls and the `""` of CSV.
+    pub fn takes_any_type(&self) -> bool {
+        let limits = self.widening_limits;
+        self.is_untyped() && !limits.requires_text_or_time() && !limits.has_empty_list
+    }
+
     /// Whether `widening_limits` allow a change to `column_type`.
     pub fn allows_type(&self, column_type: &ColumnType) -> bool {
         let limits = self.widening_limits;
         let name = match column_type {
             ColumnType::Text => return !limits.has_empty_list,
-            ColumnType::Vector { .. } => return limits == WideningLimits::default(),
+            ColumnType::Vector { .. } => {
+                return !(limits.requires_text_or_time()
+                    || limits.has_empty_list
+                    || limits.exceeds_nanosecond_range);
+            }
             ColumnType::Arrow(name) => name,
         };
-        (!limits.has_date_text || name == "Date32" || is_time_widening("Date32", name))
+        (!limits.requires_text_or_time() || name == "Date32" || is_time_widening("Date32", name))
             && (!limits.has_empty_list || name.starts_with("List("))
             && !(limits.exceeds_nanosecond_range && name.starts_with("Timestamp(ns"))
     }

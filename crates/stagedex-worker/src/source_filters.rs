@@ -37,6 +37,12 @@ pub(crate) fn check_filter_meaning(filter: &WidenableFilter, schema: &Schema) ->
                 // The values are unchanged, but only integers are compared with the exact literal.
                 false => !may_round_to_integer(text),
             };
+        } else if earlier.is_untyped()
+            && earlier.widening_limits.has_date_text
+            && !column.is_untyped()
+        {
+            // `""` now precedes a date, as any other text may.
+            keeps_meaning &= !may_compare_order(text);
         }
     }
     if changed_names.is_empty() || keeps_meaning && Filter::parse(text, schema).is_ok() {
@@ -47,6 +53,11 @@ pub(crate) fn check_filter_meaning(filter: &WidenableFilter, schema: &Schema) ->
          if_greater cannot resolve it; import a source that reflects it, with that or a later since_version",
         changed_names.join(" or ")
     )))
+}
+
+/// Whether the filter `text` may have an operator that orders its operands.
+fn may_compare_order(text: &str) -> bool {
+    text.contains(['<', '>']) || text.to_ascii_lowercase().contains("between")
 }
 
 /// Whether the filter `text` may have a fraction that is an integer in `f64`, which keeps 15 digits.

@@ -11,6 +11,7 @@ import duckdb
 import pandas as pd
 import polars as pl
 import pytest
+from stagedex import ScalarIndex
 
 HEADER = "id,title,price\n"
 
@@ -241,7 +242,7 @@ def test_json_takes_any_17_digits_of_a_float(table, write_csv):
         (["1,5", "2,5"], "1,5"),
         (["3.1", "3.9", "3.10"], "3.10"),
         (["3.9", "3.10", "3.11"], "3.10"),
-        (["1.20", "2", "1.3"], "1.20"),
+        (["1.100", "2", "1.99"], "1.100"),
         *((["2024-01-31", "2024-02-01", odd], odd) for odd in ["3/4/2024", "N/A", "soon", "45322"]),
         (["2024-01-31 12:00:00", "2024-02-01 12:00:00", "2024-02-30x"], "2024-02-30x"),
         *(([date], date) for date in ["31.01.2024", "1/31/24 9:30", "4-Mar-24", "Mar 4, 2024"]),
@@ -270,6 +271,10 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
         ([" 100", " 9"], [100, 9]),
         (["19.90", "5", "5.00", "4.5"], [19.9, 5.0, 5.0, 4.5]),
         (["19.90", "5", "4.25"], [19.9, 5.0, 4.25]),
+        (["19.99", "5.5", "12.50"], [19.99, 5.5, 12.5]),
+        (["40.7128", "51.507350"], [40.7128, 51.50735]),
+        (["0.5", "0.250"], [0.5, 0.25]),
+        (["3.9", "3.10", "2.05"], [3.9, 3.1, 2.05]),
         *(
             (fields, fields)
             for fields in [
@@ -333,24 +338,74 @@ def test_quoted_empty_field_is_an_empty_string_in_a_string_column(table, write_c
 
 
 @pytest.mark.parametrize("has_schema", [False, True])
-@pytest.mark.parametrize("later_text", ["text", "2024-01-31"])
-def test_quoted_empty_field_is_kept_before_any_other_text(table, write_csv, has_schema, later_text):
+def test_quoted_empty_field_is_kept_before_any_other_text(table, write_csv, has_schema):
     if has_schema:
         table.add([{"id": 0, "note": None}])
     write_csv('id,note\n1,""\n2,\n')
-    write_csv(f'id,note\n3,{later_text}\n4,""\n')
-    notes = [row["note"] for row in read_rows(table)]
-    assert notes[has_schema:] == ["", None, later_text, ""]
+    write_csv('id,note\n3,text\n4,""\n')
+    assert [row["note"] for row in read_rows(table)][has_schema:] == ["", None, "text", ""]
 
 
-def test_numbers_after_empty_strings_do_not_become_text(table, write_csv, read_refusal):
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize(
+    ("field", "value", "condition"),
+    [
+        ("5", 5, "value < 9"),
+        ("5.5", 5.5, "value != 0"),
+        ("false", False, "NOT value"),
+        ('"[1, 2]"', [1, 2], "NOT array_has(value, 3)"),
+    ],
+)
+def test_quoted_empty_field_is_null_once_its_column_has_another_type(
+    table, write_csv, has_index, field, value, condition
+):
+    write_csv('id,value\n1,""\n2,\n')
+    if has_index:
+        table.create_index(ScalarIndex("value")).wait()
+    write_csv('id,value\n3,""\n')
+    assert table.count_rows("value IS NULL") == 1
+    write_csv(f'id,value\n4,{field}\n5,""\n')
+    assert [row["value"] for row in read_rows(table)] == [None, None, None, value, None]
+    counts = map(table.count_rows, ["value IS NULL", "value IS NOT NULL", condition])
+    assert list(counts) == [4, 1, 1]
+    assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize("command", ["append", "upsert"])
+@pytest.mark.parametrize("has_schema", [False, True])
+@pytest.mark.parametrize(("field", "empty_value"), [(5, None), ("text", "")])
+def test_quoted_empty_field_does_not_depend_on_the_order_of_files(
+    cluster, table, tmp_path, command, has_schema, field, empty_value
+):
+    if has_schema:
+        table.add([{"id": -1, "first": None, "second": None}])
+    (tmp_path / "1.csv").write_text(f'id,first,second\n1,"",{field}\n')
+    (tmp_path / "2.csv").write_text(f'id,first,second\n2,{field},""\n')
+    cluster.run_command(command, table.name, tmp_path)
+    rows = [list(row.values()) for row in read_rows(table)][has_schema:]
+    assert rows == [[1, empty_value, field], [2, field, empty_value]]
+
+
+def test_quoted_empty_field_among_dates_is_null_and_precedes_no_date(table, write_csv):
     write_csv('id,value\n1,""\n')
+    write_csv('id,value\n2,2024-01-31\n3,""\n')
+    assert [row["value"] for row in read_rows(table)] == ["", "2024-01-31", None]
+    conditions = ["value < '2024-02-01'", "NOT value >= '2024-02-01'", "value = ''"]
+    assert list(map(table.count_rows, conditions)) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("has_empty_field", [False, True])
+def test_numbers_after_empty_strings_of_json_are_refused(
+    table, write_csv, read_refusal, has_empty_field
+):
+    write_csv('id,value\n0,""\n' if has_empty_field else "id,value\n0,\n")
+    write_csv('{"id": 1, "value": ""}', name="rows.jsonl")
     assert 'found "5", but the column has held empty strings' in read_refusal("id,value\n2,5\n")
     write_csv('id,value\n2,2024-01-31\n3,""\n')
     assert 'found "soon", but the column has held dates' in read_refusal("id,value\n4,soon\n")
     write_csv('id,value\n4,2024-01-31 12:00:00\n5,""\n')
     are_null = [row["value"] is None for row in read_rows(table)]
-    assert are_null == [True, False, True, False, True]
+    assert are_null == [True, True, False, True, False, True]
 
 
 def test_writer_that_quotes_every_field_leaves_a_column_of_nulls_untyped(table, write_csv):

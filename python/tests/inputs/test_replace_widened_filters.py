@@ -30,6 +30,7 @@ def read_keys(table):
         (DATES, "value IS NULL", TIMESTAMP),
         (DATES, "id IN (0, 1) AND value IS NULL", TIMESTAMP),
         (DATES, "id = 0 OR value LIKE '2023%'", TIMESTAMP),
+        (DATES, "id = 0 OR value < '2024-01-01'", "other text"),
         ([None] * 4, "id = 0 OR value = 'x'", 7),
         ([0, 1, 2, 3], "value <= 0.99999999999999999999", 0.25),
         ([0, 2, 3, 4], "value = id", 0.25),

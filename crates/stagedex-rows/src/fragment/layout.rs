@@ -89,9 +89,11 @@ pub(super) struct PlainColumn {
 }
 
 impl PlainColumn {
-    /// Whether this is text without any value, whose column may since have taken any type.
-    pub fn is_untyped(&self) -> bool {
-        self.kind == PlainKind::Text && self.pages.is_empty()
+    /// Whether this is text without a value in `data_type`, which `column` may since have taken.
+    pub fn is_null_as(&self, column: &Column, data_type: &DataType) -> bool {
+        let has_nulled_fields =
+            column.widening_limits.has_only_empty_fields && *data_type != DataType::Utf8View;
+        self.kind == PlainKind::Text && (self.pages.is_empty() || has_nulled_fields)
     }
 
     pub fn is_readable_as(&self, data_type: &DataType) -> bool {

@@ -105,7 +105,7 @@ impl<'a> Window<'a> {
             let stored = &footer.layout.columns;
             let has_values = |&index: &usize| {
                 let plain = stored[index].plain.as_ref();
-                !plain.is_some_and(PlainColumn::is_untyped)
+                !plain.is_some_and(|it| it.is_null_as(column.definition, &column.data_type))
             };
             let layout_index = footer.layout.find_column(column.definition);
             let Some(layout_index) = layout_index.filter(has_values) else {

@@ -26,9 +26,9 @@ use super::value_errors::format_location;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum FieldKind {
     Text,
-    /// Like `Text`, but `""` is an empty string. Other columns cannot hold one, so there it is null.
+    /// Like `Text`, but `""` is an empty string. In other columns, also of dates, it is null.
     TextOrEmpty,
-    /// For a column that may still get another type. It is `Text` in a record that has only quoted
+    /// For a column that has no other value yet. It is `Text` in a record that has only quoted
     /// fields, like its header, since such a writer spells null as `""` too. Otherwise `TextOrEmpty`.
     UntypedText,
     Integer,
@@ -46,7 +46,7 @@ impl FieldKind {
         let is_string = column.column_type == ColumnType::Text && name != schema.key;
         match get_arrow_type(&column.column_type) {
             _ if is_string && !column.is_untyped() => Self::TextOrEmpty,
-            _ if is_string && column.widening_limits.has_date_text => Self::UntypedText,
+            _ if is_string && column.widening_limits.has_only_empty_text => Self::UntypedText,
             Ok(DataType::BinaryView) => Self::TextOrEmpty,
             Ok(DataType::Boolean) => Self::Boolean,
             Ok(data_type) if data_type.is_integer() => Self::Integer,

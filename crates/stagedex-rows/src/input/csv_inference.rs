@@ -166,9 +166,8 @@ struct ColumnSummary {
     first_fields: [Option<Field>; CLASS_COUNT],
     /// The fewest digits after the point of any number that has some.
     min_scale: Option<usize>,
-    /// Of the numbers that end in a zero after the point, the first with the most digits there, and
-    /// their count.
-    longest_padded: Option<(usize, Field)>,
+    /// The most digits after the point of any number that ends in a zero there.
+    max_padded_scale: usize,
     /// Whether a number cannot be that of a release, like `-1.5`, `2.05` or `1e-3`.
     excludes_releases: bool,
 }
@@ -187,35 +186,14 @@ impl ColumnSummary {
             || fraction.is_none_or(|it| it.len() > 1 && it.starts_with('0'));
         if let Some(fraction) = fraction {
             self.min_scale = self.min_scale.into_iter().chain([fraction.len()]).min();
-            if fraction.ends_with('0') && fraction.len() > self.get_max_padded_scale() {
-                self.longest_padded = Some((fraction.len(), Field::new(chunk, index, class, text)));
+            if fraction.ends_with('0') {
+                self.max_padded_scale = self.max_padded_scale.max(fraction.len());
             }
-        }
-    }
-
-    fn get_max_padded_scale(&self) -> usize {
-        self.longest_padded.as_ref().map_or(0, |(scale, _)| *scale)
-    }
-
-    /// Fails for `3.10` beside `3.9`. A program pads all numbers of a column to one scale, or none.
-    fn check_releases(&self, name: &str) -> Result<()> {
-        match (&self.longest_padded, self.min_scale) {
-            (Some((scale, field)), Some(min_scale))
-                if *scale > min_scale && !self.excludes_releases =>
-            {
-                let cause = "which would lose its last zero, although other fields have fewer \
-                    decimals, as the numbers of releases do; give all the same number of decimals, or \
-                    declare a type such as Float64";
-                Err(field.create_error(name, cause))
-            }
-            _ => Ok(()),
         }
     }
 
     fn merge_summary(&mut self, later: Self) {
-        if later.get_max_padded_scale() > self.get_max_padded_scale() {
-            self.longest_padded = later.longest_padded;
-        }
+        self.max_padded_scale = self.max_padded_scale.max(later.max_padded_scale);
         for (index, field) in later.first_fields.into_iter().enumerate() {
             self.counts[index] += later.counts[index];
             self.first_fields[index] = self.first_fields[index].take().or(field);
@@ -341,15 +319,29 @@ fn summarize_columns(input: &Input, indexes: &[usize]) -> Result<Vec<ColumnSumma
     Ok(summaries)
 }
 
-/// Fails if two fields of the column `index` differ only in trailing zeros, like the releases `3.1` and
-/// `3.10`. Outside the key, `3` beside `3.0` is one number.
-fn check_spellings(input: &Input, index: usize, is_key: bool) -> Result<()> {
+/// Returns `3.9` for `3.10`, and `3.99` for `3.100`: the release before one that gains a digit.
+fn find_previous_release(number: &str) -> Option<String> {
+    let (whole, fraction) = number.split_once('.')?;
+    let zeros = fraction.strip_prefix('1')?;
+    (!zeros.is_empty() && zeros.bytes().all(|it| it == b'0'))
+        .then(|| format!("{whole}.{}", "9".repeat(zeros.len())))
+}
+
+/// Fails if the column `index` shows that a trailing zero is no padding: it has `3.10` beside `3.1`, or,
+/// if it `may_have_releases`, beside `3.9`. Outside the key, `3` beside `3.0` is one number.
+fn check_trailing_zeros(
+    input: &Input,
+    index: usize,
+    is_key: bool,
+    may_have_releases: bool,
+) -> Result<()> {
     let (mut reader, schema) = open_records(input, usize::MAX)?;
-    let mut spellings = HashMap::<String, String>::new();
+    let name = schema.field(index).name();
+    let (mut spellings, mut successors) = (HashMap::<String, String>::new(), Vec::new());
     loop {
         let chunks = reader.read_group()?;
         if chunks.is_empty() {
-            return Ok(());
+            break;
         }
         for chunk in &chunks {
             let rows = decode_rows(chunk, &schema)?;
@@ -360,23 +352,34 @@ fn check_spellings(input: &Input, index: usize, is_key: bool) -> Result<()> {
                     None if is_key => text,
                     None => continue,
                 };
+                let create_field = || Field::new(chunk, row, FieldClass::Float, text);
                 match spellings.get(number) {
                     Some(earlier) if earlier != text => {
                         let cause = format!(
                             "which would become the same number as the earlier {earlier:?}; spell \
                              them alike, or declare a type such as Float64"
                         );
-                        let field = Field::new(chunk, row, FieldClass::Float, text);
-                        return Err(field.create_error(schema.field(index).name(), &cause));
+                        return Err(create_field().create_error(name, &cause));
                     }
                     None if spellings.len() < MAX_SPELLING_COUNT => {
                         spellings.insert(number.into(), text.into());
+                        let previous = find_previous_release(text).filter(|_| may_have_releases);
+                        successors.extend(previous.map(|it| (it, create_field())));
                     }
                     _ => {}
                 }
             }
         }
     }
+    let mut successors = successors.into_iter();
+    let Some((previous, field)) = successors.find(|(it, _)| spellings.get(it) == Some(it)) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "which would lose its last zero, although it may be the release after {previous:?}; give all \
+         numbers the same number of decimals, or declare a type such as Float64"
+    );
+    Err(field.create_error(name, &cause))
 }
 
 /// Returns the kind of each of `columns`, which are indexes into the header with their names.
@@ -394,9 +397,8 @@ pub(super) fn infer_kinds(
         let kind = summary.choose_kind(name, is_key)?;
         let has_integer_keys = is_key && summary.count_fields(&[FieldClass::Integer]) > 0;
         let min_scale = summary.min_scale.filter(|_| !has_integer_keys);
-        if kind == FieldKind::Number && summary.get_max_padded_scale() > min_scale.unwrap_or(0) {
-            check_spellings(input, index, is_key)?;
-            summary.check_releases(name)?;
+        if kind == FieldKind::Number && summary.max_padded_scale > min_scale.unwrap_or(0) {
+            check_trailing_zeros(input, index, is_key, !summary.excludes_releases)?;
         }
         Ok(kind)
     };
@@ -404,7 +406,7 @@ pub(super) fn infer_kinds(
 }
 
 /// Fails if the fields of `column`, which has held only dates or empty strings, must not make it text:
-/// after dates any other field, and after empty strings alone numbers, booleans or arrays.
+/// after dates any other field, and after the empty strings of another format numbers, booleans or arrays.
 pub(super) fn check_later_text(input: &Input, column: &Column) -> Result<()> {
     let (name, (_, schema)) = (&column.name, open_records(input, 1)?);
     let indexes = Vec::from_iter(schema.index_of(name));

@@ -9,7 +9,7 @@ use arrow_array::ArrayRef;
 use arrow_schema::{DataType, FieldRef};
 use regex::bytes::Regex;
 use serde_json::Value;
-use stagedex_core::{Column, Error, Result, Schema, WideningLimits};
+use stagedex_core::{Column, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
 use super::batches::{RawBatches, exclude_rows};
@@ -27,7 +27,7 @@ use super::schema_checks::check_column_count;
 /// reports them with their rows.
 pub(super) trait ColumnSurvey: Sized {
     /// Returns `None` if this survey cannot change `column`, which has `data_type` and can widen.
-    fn new(column: &Column, data_type: DataType) -> Option<Self>;
+    fn new(column: &Column, data_type: DataType, format: InputFormat) -> Option<Self>;
     /// Returns a pattern for at least the start of each JSON value that can change the column.
     fn get_value_pattern(&self) -> &'static str;
     fn add_json_value(&mut self, value: &Value);
@@ -49,7 +49,8 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     let (mut columns, mut surveys) = (Vec::new(), Vec::new());
     for (schema_index, column) in schema.columns.iter().enumerate() {
         if column.can_widen
-            && let Some(survey) = Survey::new(column, get_arrow_type(&column.column_type)?)
+            && let Some(survey) =
+                Survey::new(column, get_arrow_type(&column.column_type)?, input.format)
         {
             columns.push(SurveyedColumn {
                 schema_index,
@@ -68,9 +69,11 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
             let is_surveyed = columns.iter().any(|column| column.name == name);
             let column = schema.find_column(name).ok().filter(|_| is_surveyed);
             match column.filter(|(_, column)| column.is_untyped()) {
-                Some((_, column)) if column.widening_limits == WideningLimits::default() => None,
+                Some((_, column)) if column.takes_any_type() => None,
                 // The column allows empty strings already, and beside timestamps they are null.
-                Some((_, column)) if column.widening_limits.has_date_text => Some(FieldKind::Text),
+                Some((_, column)) if column.widening_limits.requires_text_or_time() => {
+                    Some(FieldKind::Text)
+                }
                 _ => Some(FieldKind::from_schema(schema, name)),
             }
         };

@@ -7,6 +7,7 @@ use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, WideningLimits};
 
 use super::embeddings::ListSample;
+use super::format::InputFormat;
 use super::json_inference::JsonType;
 use super::json_times::exceeds_nanosecond_range;
 use super::schema_checks::check_column_count;
@@ -27,6 +28,7 @@ const NON_DATE_PATTERN: &str = concat!(
 pub(super) struct UntypedSurvey {
     column_name: String,
     stored_limits: WideningLimits,
+    is_csv: bool,
     has_text: bool,
     has_date: bool,
     exceeds_nanosecond_range: bool,
@@ -37,10 +39,11 @@ pub(super) struct UntypedSurvey {
 }
 
 impl ColumnSurvey for UntypedSurvey {
-    fn new(column: &Column, _: DataType) -> Option<Self> {
+    fn new(column: &Column, _: DataType, format: InputFormat) -> Option<Self> {
         column.is_untyped().then(|| Self {
             column_name: column.name.clone(),
             stored_limits: column.widening_limits,
+            is_csv: format == InputFormat::Csv,
             ..Self::default()
         })
     }
@@ -49,7 +52,7 @@ impl ColumnSurvey for UntypedSurvey {
     fn get_value_pattern(&self) -> &'static str {
         if self.stored_limits.has_dates() {
             NON_DATE_PATTERN
-        } else if self.stored_limits.has_date_text {
+        } else if self.stored_limits.has_date_text && !self.stored_limits.has_only_empty_fields {
             r#"[^n"\s]|"[^"]"#
         } else if self.stored_limits.has_empty_list {
             r"\[[^\]]"
@@ -130,6 +133,7 @@ impl ColumnSurvey for UntypedSurvey {
                 has_empty_list: column_type != ColumnType::Text,
                 exceeds_nanosecond_range: self.exceeds_nanosecond_range,
                 has_only_empty_text: !self.has_date,
+                has_only_empty_fields: self.is_csv && !self.has_date,
             });
         } else {
             column.can_widen = field.is_none_or(is_inferred) && has_wider_type(&column_type)?;

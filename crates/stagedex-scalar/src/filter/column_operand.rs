@@ -66,8 +66,7 @@ impl ColumnOperand {
                 .iter()
                 .any(|literal| matches!(literal, Literal::Instant(_)))
             {
-                let empty_text = ValueSet::from_end(Value::Text(Vec::new().into()).get_successor());
-                values = ValueSet::from_intersection(vec![values, empty_text.complement_if(true)]);
+                values = remove_empty_text(values);
             }
         }
         Ok(Predicate::Column(self.index, Test::In(values)))
@@ -115,13 +114,26 @@ impl ColumnOperand {
             return Ok(FALSE);
         }
         let [less, equal, greater] = [Less, Equal, Greater].map(|o| orderings.contains(&o));
+        // The empty string is less than every date, but stands for none.
+        let is_date_order =
+            less != greater && self.is_date_text && literal.find_date_text_range().is_some();
         self.create_predicate(std::slice::from_ref(literal), |mut ranges| {
             let (start, end) = ranges.remove(0);
-            match (less == greater, less == equal) {
+            let values = match (less == greater, less == equal) {
                 (true, _) => ValueSet::from_ranges(vec![(start, end)]).complement_if(less),
                 (false, true) => ValueSet::from_end(end).complement_if(greater),
                 (false, false) => ValueSet::from_end(start).complement_if(greater),
+            };
+            if is_date_order {
+                remove_empty_text(values)
+            } else {
+                values
             }
         })
     }
+}
+
+fn remove_empty_text(values: ValueSet) -> ValueSet {
+    let empty_text = ValueSet::from_end(Value::Text(Vec::new().into()).get_successor());
+    ValueSet::from_intersection(vec![values, empty_text.complement_if(true)])
 }

@@ -251,14 +251,14 @@ impl Part {
                 "it holds times, but its column is text; rebuild the index",
             ));
         }
-        // The empty string is the least text, and is null once its column holds times.
-        let has_empty_time = self.header.flags == Header::TEXT_FLAG
-            && is_time(column_flags)
+        // The empty string is the least text, and is null once its column has another type.
+        let has_null_text = self.header.flags == Header::TEXT_FLAG
+            && *column_type != DataType::Utf8View
             && value_count > 0
             && self.get_value(0)?.is_empty();
         let values = match test {
-            Test::IsNull if has_empty_time => return Ok(vec![0..1, value_count..value_count + 1]),
-            Test::IsNotNull if has_empty_time => return Ok(once(1..value_count).collect()),
+            Test::IsNull if has_null_text => return Ok(vec![0..1, value_count..value_count + 1]),
+            Test::IsNotNull if has_null_text => return Ok(once(1..value_count).collect()),
             Test::IsNull => return Ok(once(value_count..value_count + 1).collect()),
             Test::IsNotNull => return Ok(once(self.header.get_non_null_groups()).collect()),
             Test::Like(pattern) => {
@@ -276,7 +276,7 @@ impl Part {
         let mut groups =
             self.find_value_groups(values, column_flags, expected_groups, check_cancellation)?;
         groups.retain_mut(|range| {
-            range.start = range.start.max(has_empty_time.into());
+            range.start = range.start.max(has_null_text.into());
             range.start < range.end
         });
         Ok(groups)

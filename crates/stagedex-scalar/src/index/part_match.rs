@@ -57,7 +57,10 @@ impl GroupSelection {
         let (included, excluded) = match test {
             Test::HasAny {
                 is_negated: true, ..
-            } => (vec![part.header.get_non_null_groups()], groups),
+            } => (
+                part.find_groups(&Test::IsNotNull, column_type, &[], &|| Ok(()))?,
+                groups,
+            ),
             _ => (groups, Vec::new()),
         };
         Ok(Self { included, excluded })

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use stagedex_core::{Column, ColumnType, Error, ErrorKind, Result, Schema, WideningLimits};
+use stagedex_core::{Column, ColumnType, Error, ErrorKind, Result, Schema};
 use stagedex_rows::{Input, InputSpool, parse_column_type};
 
 use super::Rows;
@@ -90,19 +90,16 @@ fn find_string_names(
     table_schema: &Schema,
     string_names: &[String],
 ) -> Result<Vec<String>> {
-    let has_no_values = |column: &Column| {
-        column.is_untyped() && column.widening_limits == WideningLimits::default()
-    };
     let had_no_values = |column: &Column| {
         let stored = table_schema.find_column(&column.name);
-        stored.map_or(true, |(_, stored)| has_no_values(stored))
+        stored.map_or(true, |(_, stored)| stored.takes_any_type())
     };
     let mut schema = table_schema.clone();
     for (index, input) in inputs.enumerate() {
         // Only in a new table do the later parts start from the schema of the first.
         let is_shared = table_schema.columns.is_empty() && index == 1;
         let is_undecided = |column: &Column| {
-            has_no_values(column) || (!is_shared && column.is_untyped() && had_no_values(column))
+            column.takes_any_type() || (!is_shared && column.is_untyped() && had_no_values(column))
         };
         if !schema.columns.is_empty() && !schema.columns.iter().any(is_undecided) {
             break;
