@@ -93,7 +93,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L104 | The repeat of an undone write reports success | Fixed | [1](l104-repeat-of-undone-write.md) |
 | L105 | A `replace` reads a group's net effect | Fixed | [1](l105-replace-reads-net-effect-of-group.md) |
 | L106 | Repeated commands and staged appends double rows | Fixed | [1](l106-staged-append-after-restore.md), [2](l106-write-commands-without-a-key.md) |
-| L107 | Values change without an error | Partly fixed | [1](l107-empty-list-in-a-snapshot.md), [2](l107-empty-string-and-nan-become-null.md), [3](l107-numbers-lose-digits.md) |
+| L107 | Values change without an error | Partly fixed | [1](l107-empty-list-in-a-snapshot.md), [2](l107-empty-string-and-nan-become-null.md), [3](l107-numbers-lose-digits.md), [4](l107-ordinary-csv-is-refused.md) |
 | L108 | A write stores fewer rows than its input | Fixed | [1](l108-record-taken-for-a-header.md), [2](l108-truncated-duckdb-relation.md) |
 | L109 | A grouped update stores the values below a null struct | Fixed | [1](l109-values-below-a-null-struct.md) |
 | L110 | `if_greater` compares times and numbers as bytes | Fixed | [1](l110-if-greater-compares-bytes.md) |
@@ -104,7 +104,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L115 | A forward step of the store's clock frees keys and versions | Fixed | [1](l115-forward-step-of-the-store-clock.md) |
 | L116 | A store that restarted empty accepts writes | Fixed, but for a refusal on MinIO | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
 | L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
-| L118 | A skipped row widens its columns | Partly fixed | [1](l118-skipped-row-widens-columns.md) |
+| L118 | A skipped row widens its columns | Fixed | [1](l118-skipped-row-widens-columns.md) |
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
 | L120 | A `replace` applies a delete's filter to a widened column | Fixed | [1](l120-delete-filter-after-widening.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |

@@ -27,4 +27,4 @@ With the limit `has_only_empty_text`, later text makes the column `string`, and 
 
 `test_quoted_empty_field_is_kept_before_any_other_text` and `test_numbers_after_empty_strings_do_not_become_text` failed without the fix.
 
-**Cost.** pandas with `QUOTE_NONNUMERIC` writes NaN as `""`. If a numeric column has no value in its first file, its later numbers are now refused; declare its type.
+**Cost.** pandas with `QUOTE_NONNUMERIC` writes NaN as `""`. If a numeric column has no value in its first file, its later numbers were refused, until [a further fix](l107-ordinary-csv-is-refused.md).

@@ -17,10 +17,33 @@ Found by an independent test by a model.
 
 A row that applied when it was compared, and that a concurrent commit supersedes, still widens its columns. The table then equals the one that the other order of those two writes gives.
 
-**Not fixed: imports.** An upserting import chooses its schema from the objects, and writes fragments before workers match their keys. It would need a further import round without the skipped rows, and then all matches and segments again, also after each recheck. That was not built.
-
-**Tests.** `test_excluded_rows.py` failed without the fix, apart from the two cases that guard the restart. `test_skipped_row_of_an_import_changes_no_stored_value` is expected to fail.
+**Tests.** `test_excluded_rows.py` failed without the fix, apart from the two cases that guard the restart.
 
 **Cost.** Such a write decodes its input and searches its keys once more, and may survey it once more. A write that keeps the schema does no further work.
 
 **A regression of the fix.** An independent test by a model found that CSV's fields were then classified without the excluded rows, so `3.10` beside a skipped `1.2.3` became 3.1. The kind of a field now follows the whole file, and only the column's type follows the applied rows. `test_skipped_row_of_csv_still_shows_that_its_column_is_text` shows it.
+
+## Repeated keys, and imports
+
+Both were found by independent tests by a model. An upsert without `if_greater` assumed that all its rows apply, although a later row of a key replaces an earlier one. It now takes the same path, without a search.
+
+An import chooses its schema, and writes its fragments, before workers match their keys.
+
+| Option | Verdict |
+| --- | --- |
+| Fail an import that widens a column and discards a row | It refuses valid imports whose applied rows need the same type. |
+| Match the keys of the objects before any fragment is written | Every import would read its source once more, and each catch-up would read it again. |
+| Cast the written fragments back | A timestamp has lost the date's spelling. |
+| **After the matches, choose the schema again, and rewrite only if it differs** | Chosen |
+
+**Fix.** `row_selection.rs`. The round `select` surveys each part without its discarded rows. If their schema is narrower, `rewrite` writes them again, and their segments follow. Catch-ups keep matching the first fragments, and the commit translates the rows that they discard. If a catch-up makes an excluded row apply, both rounds are repeated.
+
+A `replace` with `if_greater` needs nothing: its result is that of the whole source, followed by the later writes.
+
+**A relative.** A partition directory supplied its value to a file whose only value in that column was in an excluded row. That test now reads all rows.
+
+**Tests.** In `test_excluded_rows.py`, those of an import, `test_superseded_row_of_an_upsert_changes_no_stored_value` and `test_excluded_row_still_keeps_a_partition_from_its_column`; `test_skipped_row_between_deleted_rows_widens_no_column` for a snapshot.
+
+**Cost.** An import that keeps the schema, or discards no row, runs no further task. Otherwise it reads the columns that can widen once more. Only one that had the bug writes and indexes its rows twice.
+
+**What remains.** A discarded row of an import can still give a column of nulls a list type. The first lists of a part could otherwise choose another type than those of its object. No stored value changes.

@@ -182,7 +182,8 @@ def test_import_is_written_once_if_its_applied_rows_widen_the_same_columns(testb
     ],
 )
 def test_import_follows_a_write_during_its_rewrite(testbed, change, expected_prices):
-    node = testbed.start_coordinator()
+    testbed.start_coordinator()
+    node = testbed.start_query_node()
     worker = testbed.start_worker(store_proxy=True)
     table = node.create_table(STORED_ROWS, ScalarIndex("price"))
     stale_rows = [STORED_ROWS[0] | {"revision": 1, "price": 1.5}, NEWER_ROW | {"id": 4}]
