@@ -12,6 +12,18 @@ Found by two independent tests by models.
 
 **Cost.** Up to twice the listings, since a range has 475 to 950 heads.
 
-**Left.** A node's first listing of an endpoint is still serial, and so is each listing of a store that lists in no order. One page that takes over 450 ms still counts as a slow store.
+## Slow listings
 
-**Open, from an independent test by a model.** With 2,598 tables on MinIO and busy cores, a node without pushes gave two old versions and a `staleness_ms` of up to 5,529, against none and 1,538 with 0.5.0. MinIO used over 1.6 GiB in each run. Slow listings of the ranges may accumulate there; that is unconfirmed. With 1,098 tables, or on the file store, it passed.
+Found by a further independent test by a model.
+
+**Symptom.** With 2,598 tables on MinIO and busy cores, a node without pushes gave old versions with a `staleness_ms` of up to 5,529. MinIO used over 1.6 GiB.
+
+**Causes.** The time that a poll waited for its listing, and then for one of the 128 slots, still counted as the latency of the store, which lifts the limit. And the node started four listings of each range a second however long they took. MinIO finishes even those that are cancelled, until its reads are slow too.
+
+**Fix.** A poll's delay counts only up to the latency of reads that were sent: those of its own head, or of any head on its endpoint. A listing that takes 200 ms gets one such read as a probe, so a store that is really slow still delays no query. If the probe is answered but the listing takes over 1 s, the range gets no listing for 1 s, and then for twice as long each time, up to 32 s. Its polls read their heads. A query whose view is too old waits for a read, which needs no slot.
+
+The first attempt used the first poll of each listing as its probe. A listing that arrived later cancelled that read, which then looked unanswered, and the simulation found a staleness of 1.54 s at a latency of 300 ms. The probe now runs to its end.
+
+**Tests.** table: `slow_listings_do_not_lift_the_limit_and_become_rare`. `tables_without_a_slot_are_served_through_a_long_outage` checks the other side.
+
+**Cost.** One more read for each listing of over 200 ms. If listings are slow and 128 concurrent reads cannot cover the tables each second, queries wait for one read. So they do if the whole store turns slow during a suspension.

@@ -7,6 +7,9 @@
 //! slow store   view | tick, poll | tick | tick: unanswered for 500 ms | 1 s: served
 //! pause        view | (no ticks)                                      | 1 s: waits for a poll
 //! ```
+//!
+//! A poll that shares a listing may be late although reads are fast. Its delay counts only up to the
+//! latency of the reads that were sent.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -281,13 +284,16 @@ impl PollHistory {
         }
     }
 
-    /// Returns the answer to a request, or `None` if it must wait.
+    /// Returns the answer to a request, or `None` if it must wait. The store's latency is taken to be
+    /// at most `measure_max_latency`.
     pub fn find_view(
         &self,
         freshness: Freshness,
         arrival: Timestamp,
         now: Duration,
+        measure_max_latency: impl Fn() -> Duration,
     ) -> Option<Result<View>> {
+        let compute_limit = |start| self.compute_staleness_limit(start, measure_max_latency(), now);
         let poll = self.last_success.as_ref();
         let poll = poll.filter(|poll| poll.start.poll_number > self.invalidated_number);
         let is_bounded = freshness == Freshness::Bounded;
@@ -296,8 +302,9 @@ impl PollHistory {
                 || now - start.time < loaded.stored.head.get_lease_duration();
             let is_strong = start.poll_number > arrival.poll_number;
             let staleness = arrival.time.saturating_sub(start.time);
-            let is_fresh =
-                is_strong || (is_bounded && staleness <= self.compute_staleness_limit(*start, now));
+            let is_fresh = is_strong
+                || (is_bounded
+                    && (staleness <= MAX_STALENESS || staleness <= compute_limit(*start)));
             if has_lease && is_fresh {
                 return Some(Ok(View {
                     loaded: loaded.clone(),
@@ -308,16 +315,18 @@ impl PollHistory {
         }
         let (number, error) = self.last_failure.as_ref()?;
         let is_final = !error.is_retryable()
-            || (is_bounded
-                && poll.is_some_and(|poll| {
-                    self.compute_staleness_limit(poll.start, now) == Duration::MAX
-                }));
+            || (is_bounded && poll.is_some_and(|poll| compute_limit(poll.start) == Duration::MAX));
         (*number > arrival.poll_number && is_final).then(|| Err(error.clone()))
     }
 
     /// Returns how stale a bounded read may get the result of the poll that began at `start`.
-    fn compute_staleness_limit(&self, start: Timestamp, now: Duration) -> Duration {
-        let min_latency = self.estimate_read_latency(start);
+    fn compute_staleness_limit(
+        &self,
+        start: Timestamp,
+        max_latency: Duration,
+        now: Duration,
+    ) -> Duration {
+        let min_latency = self.estimate_read_latency(start, max_latency);
         let is_refused = self
             .get_last_error()
             .is_some_and(|error| !error.is_retryable());
@@ -333,7 +342,7 @@ impl PollHistory {
     }
 
     /// Returns the latency of one read, from the polls after `start`.
-    fn estimate_read_latency(&self, start: Timestamp) -> Duration {
+    fn estimate_read_latency(&self, start: Timestamp, max_latency: Duration) -> Duration {
         let poll_duration = self.measure_next_poll(start);
         match self.last_head_read {
             // Without a push, a poll goes on to two more reads: the manifest, and then its chunks.
@@ -341,9 +350,9 @@ impl PollHistory {
                 let latencies = self.slow_reads.iter().map(|&(_, latency)| latency);
                 let latency = latency.max(self.measure_next_head_read(head_start));
                 let latency = latencies.fold(latency, Duration::max).min(poll_duration);
-                latency.max((poll_duration - latency) / 2)
+                latency.min(max_latency).max((poll_duration - latency) / 2)
             }
-            _ => poll_duration,
+            _ => poll_duration.min(max_latency),
         }
     }
 

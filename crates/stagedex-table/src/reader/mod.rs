@@ -5,6 +5,7 @@ mod freshness;
 mod head_listing;
 mod lease;
 mod pins;
+mod read_latency;
 mod staged;
 mod watcher;
 

@@ -19,6 +19,7 @@ use super::freshness::{
 };
 use super::head_listing::HeadLister;
 use super::pins::{Pins, SharedLeader};
+use super::read_latency::ReadLatency;
 use crate::ManifestLoader;
 use crate::format::{MetadataStore, StoredHead};
 
@@ -154,6 +155,8 @@ struct State {
     /// The table is in use until this time.
     idle_time: Duration,
     follower_count: usize,
+    /// Of the reads since a listing last confirmed the head.
+    read_latency: ReadLatency,
 }
 
 impl State {
@@ -178,6 +181,7 @@ pub(super) struct HeadWatcher {
     registry: Weak<Watchers>,
     budget: Arc<PollBudget>,
     lister: Arc<HeadLister>,
+    endpoint_latency: Arc<Mutex<ReadLatency>>,
     pub pins: Arc<Pins>,
     state: Mutex<State>,
     /// Notified after each tick and after the end of each poll.
@@ -196,6 +200,7 @@ impl HeadWatcher {
     ) -> Self {
         Self {
             pins: Arc::new(Pins::new(metadata.clone(), leader)),
+            endpoint_latency: lister.get_read_latency(&metadata.layout.get_head_path()),
             metadata,
             loader,
             registry,
@@ -256,7 +261,8 @@ impl HeadWatcher {
                     self.demand_changed.notify_one();
                 }
                 self.start_polling(&mut state);
-                if let Some(result) = state.history.find_view(freshness, arrival, now) {
+                let measure = || self.measure_max_latency(&state, now);
+                if let Some(result) = state.history.find_view(freshness, arrival, now, measure) {
                     return result;
                 }
                 state.history.require_poll(arrival);
@@ -264,6 +270,21 @@ impl HeadWatcher {
             self.demand_changed.notify_one();
             history_changed.await;
         }
+    }
+
+    /// The reads of the endpoint's other heads stand in for those of a poll that waits for a slot.
+    fn measure_max_latency(&self, state: &State, now: Duration) -> Duration {
+        if !self.lister.is_enabled() {
+            return Duration::MAX;
+        }
+        let endpoint_latency = self.endpoint_latency.lock().measure_latency(now);
+        endpoint_latency.max(state.read_latency.measure_latency(now))
+    }
+
+    fn update_read_latencies(&self, update: impl Fn(&mut ReadLatency, Duration)) {
+        let now = self.environment().now();
+        update(&mut self.state.lock().read_latency, now);
+        update(&mut self.endpoint_latency.lock(), now);
     }
 
     fn environment(&self) -> &SharedEnvironment {
@@ -342,10 +363,18 @@ impl HeadWatcher {
                 let start = self.state.lock().history.record_listed_change(start, now);
                 return self.read_head(start).boxed().await;
             };
+            self.state.lock().read_latency = ReadLatency::default();
             self.record_head_read(&loaded.stored, start);
             Ok(loaded)
         };
-        self.lister.run_poll(path, use_listing, read_head).await
+        let create_probe = || {
+            let metadata = self.metadata.clone();
+            let previous = self.get_loaded_head().map(|loaded| loaded.stored);
+            async move { metadata.read_head(previous.as_ref()).await.is_ok() }.boxed()
+        };
+        self.lister
+            .run_poll(path, use_listing, read_head, create_probe)
+            .await
     }
 
     fn record_head_read(&self, stored: &StoredHead, start: Timestamp) {
@@ -361,7 +390,10 @@ impl HeadWatcher {
     async fn read_head(&self, start: Timestamp) -> Result<LoadedHead> {
         let _guard = CountGuard::new(&self.budget.poll_count);
         let previous = self.get_loaded_head().map(|loaded| loaded.stored);
+        let send_time = self.environment().now();
+        self.update_read_latencies(ReadLatency::record_request);
         let load_latest = |stored: StoredHead| async move {
+            self.update_read_latencies(|latency, now| latency.record_answer(send_time, now));
             self.record_head_read(&stored, start);
             let latest = match stored.head.latest {
                 Some(record) => Some(

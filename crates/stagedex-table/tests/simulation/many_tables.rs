@@ -1,10 +1,12 @@
 //! A reader with so many tables in use that their polls share listings of the heads.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
-use stagedex_simulation::{Fault, Node, Operation};
-use stagedex_table::{MAX_STALENESS, ReadTarget, TableReader};
+use stagedex_simulation::{Fault, Node, Operation, get_endpoint_index};
+use stagedex_table::{Leader, MAX_STALENESS, ReadTarget, Settings, TableReader, TransactionClient};
 
 use crate::cluster::*;
 use crate::freshness::{delay_requests, measure_reader_staleness, read_without_waiting};
@@ -95,6 +97,36 @@ fn listings_that_fail_or_hang_do_not_raise_the_staleness() {
     }
 }
 
+/// Reads take 200 ms, so the slots do not suffice for a read of each head every second.
+#[test]
+fn slow_listings_do_not_lift_the_limit_and_become_rare() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 1000).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let listings = objects.add_persistent_rule(Fault::Delay(SECOND * 5), move |request| {
+            request.node == id && request.operation == Operation::List
+        });
+        objects.add_persistent_rule(Fault::Delay(MILLISECOND * 200), move |request| {
+            request.node == id && request.operation != Operation::List
+        });
+        for _ in 0..20 {
+            let version = cluster.append_rows(1).await;
+            cluster.simulation.sleep(MILLISECOND * 1010).await;
+            let start_time = cluster.simulation.now();
+            let lease = resolve_version(&reader, ReadTarget::Bounded).await.unwrap();
+            assert!(
+                lease.staleness() <= MAX_STALENESS,
+                "{:?}",
+                lease.staleness()
+            );
+            assert_eq!(lease.record().id, version);
+            assert!(cluster.simulation.now() - start_time <= MILLISECOND * 1200);
+        }
+        // Each of the two ranges would otherwise have had over 80.
+        assert!(listings.match_count() <= 50, "{}", listings.match_count());
+    });
+}
+
 #[test]
 fn slow_store_gets_a_bounded_number_of_reads() {
     run_seed(0, async |cluster| {
@@ -147,5 +179,54 @@ fn reads_are_served_through_an_outage_but_not_stale_after_a_pause() {
         cluster.simulation.sleep(SECOND * 2).await;
         let lease = resolve_version(&reader, ReadTarget::Bounded).await.unwrap();
         assert_eq!(lease.record().id.number, 3);
+    });
+}
+
+/// Most of the tables get no slot, and so no read of their own.
+#[test]
+fn tables_without_a_slot_are_served_through_a_long_outage() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 300).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        objects.add_persistent_rule(Fault::DropRequest, move |request| request.node == id);
+        for _ in 0..1500 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            for name in (0..300).map(|index| format!("table-{index}")) {
+                let read = reader.resolve_version(&name, ReadTarget::Bounded, SECOND);
+                assert!(read.now_or_never().is_some_and(|it| it.is_ok()), "{name}");
+            }
+        }
+    });
+}
+
+#[test]
+fn hung_endpoint_neither_delays_nor_outdates_the_reads_of_another() {
+    run_seed(0, async |cluster| {
+        let node = cluster.simulation.add_node("reader");
+        let store = node.create_store_with_endpoints(2);
+        let leader = Leader::new(store.clone(), 1, Settings::default()).0;
+        let client = TransactionClient::new(Arc::new(leader), node.environment());
+        let reader = TableReader::new(store.clone());
+        let mut names = Vec::from_iter((0..400).map(|index| format!("table-{index}")));
+        join_all(names.iter().map(async |name| {
+            client.create_table(name, "id", true, None).await.unwrap();
+            let read = reader.resolve_version(name, ReadTarget::Bounded, SECOND);
+            read.await.unwrap();
+        }))
+        .await;
+        cluster.simulation.sleep(SECOND * 2).await;
+        let objects = cluster.simulation.object_store();
+        objects.add_persistent_rule(Fault::DropRequest, |request| {
+            get_endpoint_index(request.path()) == Some(1)
+        });
+        names.retain(|name| store.select_endpoint(&format!("heads/{name}")) == 0);
+        assert!((100..300).contains(&names.len()));
+        for _ in 0..150 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            for name in &names {
+                let read = reader.resolve_version(name, ReadTarget::Bounded, SECOND);
+                assert!(read.now_or_never().unwrap().unwrap().staleness() <= MAX_STALENESS);
+            }
+        }
     });
 }
