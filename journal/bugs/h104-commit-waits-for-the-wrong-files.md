@@ -8,6 +8,6 @@ Found by independent tests by models.
 
 **Fix.** The preview drops only the deletions that may be of the update's own fragments, or that no longer apply. The priority of a new file follows what its change adds.
 
-**What remains.** The preview of a `replace` with `if_greater` still drops its deletions after another write. That was not run.
+**A `replace` with `if_greater`** dropped its deletions in the same way. Its resolution now names the id that its first new fragment had, so the preview moves those deletions to the new ids, and keeps the others that still apply. This case was found by reading, and was not run on real nodes.
 
-**Tests.** `preview_keeps_the_deletions_of_an_update_after_another_write` (table), `small_commit_does_not_wait_for_the_reload_of_a_restarted_owner` (tier), and `test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit`.
+**Tests.** `preview_keeps_the_deletions_of_an_update_after_another_write` and `preview_keeps_the_deletions_of_a_replacement_after_another_write` (table), `small_commit_does_not_wait_for_the_reload_of_a_restarted_owner` (tier), and `test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit`.

@@ -228,6 +228,7 @@ impl BuildKind for ReplacingImport {
             let kept_ids = segments.map(|segment| &segment.fragment_ids).union();
             Resolution {
                 kept_ids: kept_ids.into_iter().collect(),
+                first_new_id: view.resolved.map(|it| it.next_fragment_id),
                 indexes,
                 ..Resolution::default()
             }

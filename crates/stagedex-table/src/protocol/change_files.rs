@@ -75,6 +75,7 @@ impl<'a> FileCollector<'a> {
                 indexes,
                 evaluated_version: _,
                 kept_ids: _,
+                first_new_id: _,
             } = &**resolution;
             self.add_deletions(deletions);
             self.add_indexes(indexes);

@@ -1,11 +1,9 @@
 //! The manifest that an announced change is expected to give.
 
-use std::sync::Arc;
-
-use stagedex_core::{Fragment, FragmentId};
+use stagedex_core::{DeletionFile, FragmentId};
 
 use super::rebase::Rebase;
-use crate::{Change, IndexUpdate, Manifest, RowUpdate, TransactionId};
+use crate::{Change, IndexUpdate, Manifest, Resolution, RowUpdate, TransactionId};
 
 impl Manifest {
     /// Returns what `change` would make of this manifest, without the checks for conflicts and for
@@ -23,10 +21,10 @@ impl Manifest {
                     && !self.has_rows_of(resolution.evaluated_version)
                 {
                     // The ids of the new fragments are wrong, and must follow all that it knows.
-                    resolution.deletions.clear();
                     let last_id = change.collect_read_fragment_ids().max();
                     base.next_fragment_id =
                         base.next_fragment_id.max(last_id.map_or(0, |id| id + 1));
+                    base.rebase_deletions(resolution);
                 }
                 Rebase::new_preview(transaction, &base).apply_replacement(&replacement)
             }
@@ -92,10 +90,26 @@ impl Manifest {
         let last_id = update.deletions.iter().map(|&(id, _)| id).max();
         update.deletions.retain(|(id, deletions)| {
             let may_be_own = ((last_id.unwrap_or(*id) - id) as usize) < own_count;
-            let applies = |fragment: &Arc<Fragment>| {
-                deletions.rows.row_count + fragment.count_live_rows() >= fragment.row_count.into()
-            };
-            !may_be_own && self.find_fragment(*id).is_some_and(applies)
+            !may_be_own && self.can_apply_deletions(*id, deletions)
         });
+    }
+
+    /// Moves the deletions of the new fragments to the next ids, and keeps the others that still apply.
+    fn rebase_deletions(&self, resolution: &mut Resolution) {
+        resolution.deletions.retain_mut(|(id, deletions)| {
+            if resolution.kept_ids.binary_search(id).is_ok() {
+                return self.can_apply_deletions(*id, deletions);
+            }
+            let ordinal = resolution.first_new_id.and_then(|it| id.checked_sub(it));
+            ordinal
+                .map(|it| *id = self.next_fragment_id.saturating_add(it))
+                .is_some()
+        });
+    }
+
+    fn can_apply_deletions(&self, id: FragmentId, deletions: &DeletionFile) -> bool {
+        self.find_fragment(id).is_some_and(|fragment| {
+            deletions.rows.row_count + fragment.count_live_rows() >= fragment.row_count.into()
+        })
     }
 }

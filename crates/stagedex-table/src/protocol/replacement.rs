@@ -37,6 +37,9 @@ pub struct Resolution {
     pub kept_ids: Vec<FragmentId>,
     /// As in [`crate::RowUpdate`], for the kept fragments and the new ones.
     pub deletions: Vec<(FragmentId, DeletionFile)>,
+    /// The id that `deletions` give the first new fragment. Only previews need it.
+    #[serde(default)]
+    pub first_new_id: Option<FragmentId>,
     /// The segments of the kept fragments.
     pub indexes: Vec<NewIndex>,
 }

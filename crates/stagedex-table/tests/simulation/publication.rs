@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stagedex_core::{DerivedFile, ErrorKind, FileRef, Segment};
+use stagedex_core::{DeletionFile, DerivedFile, ErrorKind, FileRef, RowAddress, Segment};
 use stagedex_table::*;
 
 use crate::cluster::*;
@@ -156,6 +156,37 @@ fn preview_keeps_the_deletions_of_an_update_after_another_write() {
             .preview_change(upsert.id, &request.change);
         let has_rows = |id| preview.find_fragment(id).is_some();
         assert_eq!([0, 1, 2].map(has_rows), [false, true, true]);
+    });
+}
+
+#[test]
+fn preview_keeps_the_deletions_of_a_replacement_after_another_write() {
+    run_seed(0, async |cluster| {
+        let evaluated_version = cluster.append_rows(5).await.number;
+        let id = cluster.open_transaction(Operation::Upsert).await.id;
+        let file = cluster.write_file(id).await;
+        let delete_rows = |fragment_id, row_count| {
+            let rows = (0..row_count).map(|offset| RowAddress::new(fragment_id, offset));
+            (fragment_id, DeletionFile::new(file.clone(), rows.collect()))
+        };
+        let change = Change::Replace(Replacement {
+            since_version: 1,
+            rows: create_rows(cluster.write_file(id).await, 10),
+            indexes: Vec::new(),
+            resolution: Some(Box::new(Resolution {
+                evaluated_version,
+                kept_ids: vec![0],
+                deletions: vec![delete_rows(0, 2), delete_rows(1, 3)],
+                first_new_id: Some(1),
+                indexes: Vec::new(),
+            })),
+        });
+        // It gets the id of the replacement's own fragment.
+        cluster.append_rows(5).await;
+        let preview = cluster.load_latest().await.preview_change(id, &change);
+        let fragments = preview.fragments.iter();
+        let row_counts = Vec::from_iter(fragments.map(|it| (it.id, it.count_live_rows())));
+        assert_eq!(row_counts, [(0, 3), (2, 7)]);
     });
 }
 
