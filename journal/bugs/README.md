@@ -167,7 +167,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
 | A107 | The check before publishing misleads | Fixed | [1](a107-compare-ignores-counts-and-facets.md), [2](a107-superseded-adopted-index.md) |
 | A108 | Options are dropped silently | Fixed | [1](a108-dropped-options.md) |
-| A109 | With many tables, `bounded` answers are too stale | Partly fixed | [1](a109-many-tables-are-stale.md) |
+| A109 | With many tables, `bounded` answers are too stale | Fixed | [1](a109-many-tables-are-stale.md) |
 | A110 | Monitoring misleads | Fixed | [1](a110-lost-head-reported-as-absent.md), [2](a110-night-without-an-alert.md), [3](a110-recall-of-appended-rows.md), [4](a110-verify-stops-at-the-first-object.md) |
 | A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
@@ -264,7 +264,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Open | |
-| H104 | The wait before a commit covers the wrong files | Partly fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
+| H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Open | |
 | H106 | Clients do not leave a paused node | Open | |
 | H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |

@@ -10,4 +10,20 @@ Found by an independent test by a model.
 
 **Test.** `test_missing_index_file_of_an_idle_table_ejects_no_node`.
 
-**What remains of H107.** The assignment still orders the queried tables by their first query, so an oversized one can leave a busy one without owners. The cases of the isolated node and of the endpoint's outage were not examined.
+## An oversized table kept a busy one from being loaded
+
+Found by an independent test by a model.
+
+**Symptom.** After one query of a table of 500 MiB on two nodes of 48 MiB, 100 queries of a table of 17 MiB read 2.6 to 4 GiB from the store, and all failed in an outage.
+
+**Cause.** Both tables had owners; the first guess, the order of the assignment, was wrong. On each node, the files of the shards that it did not yet serve competed by their kind, and the earlier table took all of the memory. The assignment also took a second replica from a queried table to make room for a shard that no room would fit.
+
+**Fix.** If a node's shards do not all fit, the served ones come first, and then the smallest tables that fit whole. The others get what is left. A shard that exceeds its node takes no replica from a queried table. The same 100 queries then read nothing, and none failed in the outage (one run).
+
+**Tests.** `oversized_table_does_not_keep_a_later_one_from_being_loaded` and `oversized_table_takes_no_replica_from_a_queried_one` (tier).
+
+**Left.** A table that is first queried after an oversized one gets one owner, not two. An oversized table keeps a shard that a node has loaded whole.
+
+## What remains of H107
+
+The cases of the isolated node and of the endpoint's outage are open.

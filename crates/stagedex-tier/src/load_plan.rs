@@ -157,9 +157,8 @@ impl LoadPlan {
         capacity: Capacity,
         find_current: FindCurrent<'_>,
     ) -> Self {
-        let place = |prefers_served: bool| {
-            let has_priority =
-                |it: &Demand<S>| it.is_committed() && (it.is_served || !prefers_served);
+        let place = |is_first: &dyn Fn(&Demand<S>) -> bool| {
+            let has_priority = |it: &Demand<S>| it.is_committed() && is_first(it);
             let spares_columns = |it: &Demand<S>| it.spares_read_columns;
             Self::place_by_priority(
                 demands,
@@ -169,14 +168,21 @@ impl LoadPlan {
                 spares_columns,
             )
         };
-        let mut plan = place(false);
-        // A further shard without room must not displace a part of one that the node serves.
-        let committed = || demands.iter().filter(|it| it.is_committed());
-        let prefers_served = committed().any(|it| it.is_served)
-            && committed().any(|it| !it.is_served)
-            && !committed().all(|it| plan.has_room(it));
-        if prefers_served {
-            plan = place(true);
+        let mut plan = place(&|_| true);
+        let committed = Vec::from_iter(demands.iter().filter(|it| it.is_committed()));
+        // A further shard or table without room must not displace a part of one that the node can serve.
+        let mut first_tables = None;
+        if !committed.iter().all(|it| plan.has_room(it)) {
+            let tables = Self::select_fitting_tables(&committed, capacity, find_current);
+            let has_served = committed.iter().any(|it| it.is_served);
+            first_tables = (has_served || !tables.is_empty()).then_some(tables);
+        }
+        let is_first = |demand: &Demand<S>| {
+            let table = &*demand.key.shard.table;
+            demand.is_served || first_tables.as_ref().is_none_or(|it| it.contains(table))
+        };
+        if !committed.iter().all(|it| is_first(it)) {
+            plan = place(&is_first);
         }
         let needs_eviction = |it: &Demand<S>| it.may_evict_shard && !plan.has_room(it);
         let evicting_demands = demands.iter().filter(|it| needs_eviction(it));
@@ -188,7 +194,7 @@ impl LoadPlan {
             if evicted_shards.contains(&&demand.key.shard) {
                 demand.may_evict_shard
             } else {
-                demand.is_committed() && (demand.is_served || !prefers_served)
+                demand.is_committed() && is_first(demand)
             }
         };
         let spares_columns =
@@ -206,6 +212,37 @@ impl LoadPlan {
         } else {
             plan
         }
+    }
+
+    /// Returns the smallest tables whose further shards all fit beside the served ones of `demands`.
+    fn select_fitting_tables<'a, S>(
+        demands: &[&'a Demand<S>],
+        capacity: Capacity,
+        find_current: FindCurrent<'_>,
+    ) -> BTreeSet<&'a str> {
+        let mut sizes = BTreeMap::<&str, u64>::new();
+        for demand in demands.iter().filter(|it| !it.is_served) {
+            let resources = demand
+                .resources
+                .iter()
+                .filter(|it| it.kind != ResourceKind::Column);
+            let size_bytes: u64 = resources.map(|it| it.memory_bytes + it.range_bytes).sum();
+            *sizes.entry(&demand.key.shard.table).or_default() += size_bytes;
+        }
+        let mut tables = Vec::from_iter(sizes.iter().map(|(&table, &size)| (size, table)));
+        tables.sort_unstable();
+        // All tables together are known not to fit.
+        tables.pop();
+        let count = tables.partition_point(|&last| {
+            let mut selected = demands.to_vec();
+            selected.retain(|it| {
+                let table = &*it.key.shard.table;
+                it.is_served || (sizes[table], table) <= last
+            });
+            let plan = Self::place_demands(&selected, capacity, find_current, |_| true);
+            selected.iter().all(|it| plan.has_room(it))
+        });
+        tables[..count].iter().map(|&(_, table)| table).collect()
     }
 
     /// Iterates over the part of `order` that has no room, or is spilled.

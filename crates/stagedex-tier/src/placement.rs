@@ -286,8 +286,20 @@ impl<'a> Placement<'a> {
 
     /// Removes the least needed replicas from a node that is too full.
     fn shed_replicas(&mut self, node: NodeKey) {
+        let capacity = self.members[&node].capacity;
         while self.is_overfull(node) {
+            let mut oversized = self.list_sole_shards(node);
+            oversized.retain(|&it| compute_fill(self.shards[it].assigned.size, capacity) > FULL);
             let can_remove = |&index: &usize| {
+                // No room would let the node serve such a shard, so it takes none from a queried table.
+                let Shard {
+                    key, is_required, ..
+                } = &self.shards[index];
+                let is_of_other_table = |&it: &usize| self.shards[it].key.table != key.table;
+                if *is_required && !oversized.is_empty() && oversized.iter().all(is_of_other_table)
+                {
+                    return false;
+                }
                 let owners = &self.shards[index].assigned.owners;
                 let is_substitute = |key: &NodeKey| *key != node && self.members[key].is_eligible();
                 owners.iter().any(is_substitute)

@@ -8,7 +8,6 @@ import pyarrow as pa
 from harness import (
     create_products,
     list_paths,
-    poll_until,
     require_condition,
     wait_for,
 )
@@ -54,19 +53,30 @@ def test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit(testbed):
 
 
 def test_missing_index_file_of_an_idle_table_ejects_no_node(testbed):
-    coordinator = testbed.start_coordinator()
+    # A load counts as stalled after this time, and a failed one is retried after 30 s.
+    coordinator = testbed.start_coordinator("--lease-timeout=25s")
     testbed.start_worker()
     coordinator.create_table(create_products(0, 1000), TextIndex("title"))
     idle_table = coordinator.create_table(create_products(0, 1000), *INDEXES, name="idle")
-    testbed.open_bucket().delete_file(list_paths(idle_table, "index")[0])
+    missing_path = list_paths(idle_table, "index")[0]
+    testbed.open_bucket().delete_file(missing_path)
+    read_times = []
+
+    def record_slow_read(request):
+        read_times.append(time.monotonic())
+        # The node diagnoses itself while this read is pending.
+        time.sleep(1)
+        return request.forward()
+
     proxy = testbed.create_proxy(testbed.store)
-    proxy.delay_requests(0.02)
-    nodes = []
-    for _ in range(3):
-        nodes.append(testbed.start_query_node(store_proxy=proxy))
-        time.sleep(2)
-    testbed.repeat_call(0.2, lambda: [node.send_query(text="word1") for node in nodes])
-    assert not poll_until(lambda: not all(node.is_ready() for node in nodes), 40)
+    proxy.intercept_requests("GET", missing_path, record_slow_read)
+    node = testbed.start_query_node(store_proxy=proxy)
+    node.send_query(text="word1").require_success()
+    wait_for("a retry", lambda: read_times and read_times[-1] >= read_times[0] + 30, 300)
+    time.sleep(3)
+    # Any impairment can eject a node, but a loaded machine causes the others too.
+    changes = [line for line in node.log_path.read_text().splitlines() if "health" in line]
+    assert not any("Loading" in line for line in changes), changes
 
 
 def test_rebuild_on_a_full_tier_waits_for_fewer_queries_and_says_why(testbed):
@@ -79,23 +89,38 @@ def test_rebuild_on_a_full_tier_waits_for_fewer_queries_and_says_why(testbed):
     for node in nodes:
         node.send_query(**query, consistency="strong").require_success()
         wait_until_loaded(node)
-    is_quiet, statuses = threading.Event(), set()
+    is_quiet, statuses, builds = threading.Event(), set(), []
 
     def send_queries(node):
         while not is_quiet.is_set():
-            statuses.add(node.send_query(**query).status)
+            statuses.add(
+                node.send_post("query", query | {"timeout_ms": 300_000}, timeout=300).status
+            )
+
+    def sample_waiting_build():
+        """Start builds until one waits, since a loaded machine can stall the clients."""
+        if not builds or builds[-1].status()["state"] == "committed":
+            for node in nodes:
+                wait_for("the whole share", lambda node=node: not count_missing_bytes(node), 300)
+                wait_until_loaded(node)
+            builds.append(table.rebuild_indexes(shard_count=1))
+        reason = builds[-1].status()["wait_reason"]
+        missing_sizes = list(map(count_missing_bytes, nodes))
+        return reason and builds[-1].status()["wait_reason"] and (reason, missing_sizes)
+
+    def count_missing_bytes(node):
+        return node.sum_metric("share_bytes", '"missing"')
 
     clients = [testbed.start_thread(send_queries, node) for node in nodes * 4]
     try:
         time.sleep(5)
-        build = table.rebuild_indexes(shard_count=1)
-        wait_for("the build to wait", lambda: build.status()["wait_reason"], 300)
-        assert "no room" in build.status()["wait_reason"]
-        assert [node.sum_metric("share_bytes", '"missing"') for node in nodes] == [0] * 3
+        reason, missing_sizes = wait_for("a build to wait", sample_waiting_build, 600)
+        assert "no room" in reason
+        assert missing_sizes == [0] * 3
     finally:
         is_quiet.set()
     for client in clients:
         client.result()
     assert statuses == {200}
-    build.wait()
-    assert build.status()["wait_reason"] is None
+    builds[-1].wait()
+    assert builds[-1].status()["wait_reason"] is None

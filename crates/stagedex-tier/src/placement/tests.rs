@@ -103,6 +103,21 @@ fn queried_table_displaces_second_replicas_and_then_idle_tables() {
 }
 
 #[test]
+fn oversized_table_takes_no_replica_from_a_queried_one() {
+    let mut tables = vec![create_table(1, 300, true)];
+    place_shards(&mut tables, &create_members(2));
+    tables.push(AssignedTable {
+        name: "oversized".into(),
+        ..create_table(2, 5000, true)
+    });
+    place_shards(&mut tables, &create_members(2));
+    assert_eq!(
+        Vec::from_iter(tables.iter().flat_map(count_owners)),
+        [2, 1, 1]
+    );
+}
+
+#[test]
 fn unavailable_node_keeps_only_shards_that_have_an_available_owner() {
     let (mut tables, mut members) = (vec![create_table(2, 300, true)], create_members(4));
     place_shards(&mut tables, &members);
@@ -124,6 +139,9 @@ fn random_changes_leave_every_queried_shard_an_owner_and_reach_a_fixed_point() {
         let table_count = random.random_range(1..6);
         let tables = (0..table_count).map(|_| create_table(random.random_range(1..7), 0, false));
         let mut tables = Vec::from_iter(tables);
+        for (index, table) in tables.iter_mut().enumerate() {
+            table.name = index.to_string().into();
+        }
         for _ in 0..6 {
             let mut members = create_members(random.random_range(1..10));
             for member in members.values_mut().skip(1) {

@@ -10,7 +10,7 @@ use stagedex_table::{Change, NewRows, Publisher, RowSegments, Settings, Transact
 use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, QueryNode, SECOND};
 use crate::events::{count_read_bytes, warm_up};
 use crate::traffic::run_traffic;
-use crate::writer::{TABLE, Writer, run_scenario};
+use crate::writer::{SHARD_BYTES, TABLE, Writer, run_scenario};
 
 /// A node has room for one such shard, but not for its rebuild too.
 pub const LARGE_SHARD_BYTES: u64 = NODE_MEMORY_BYTES / 10 * 6;
@@ -267,5 +267,26 @@ fn check_append_waits(cpu_time: Duration) {
             assert!(measure_wait().await < SECOND);
         })
         .await;
+    });
+}
+
+#[test]
+fn oversized_table_does_not_keep_a_later_one_from_being_loaded() {
+    run_scenario(async |cluster, writer| {
+        (1..6).for_each(|index| cluster.kill_node(index));
+        writer.rebuild_index(TABLE, 1, 1000).await;
+        for (table, size_bytes) in [("archive", 5 * NODE_MEMORY_BYTES), ("busy", SHARD_BYTES)] {
+            writer.create_unindexed_table(table).await;
+            writer.rebuild_index(table, 1, size_bytes).await;
+            run_traffic(
+                cluster,
+                &[table],
+                |_| true,
+                cluster.simulation.sleep(30 * SECOND),
+            )
+            .await;
+        }
+        let report = run_traffic(cluster, &["busy"], |_| true, async {}).await;
+        report.assert_undisturbed(10 * MILLISECOND);
     });
 }
