@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
@@ -67,7 +68,9 @@ class _LoopResources:
         self.loop = asyncio.get_running_loop()
         self.request_permits = asyncio.Semaphore(max_concurrency)
         # In the loop's default executor, conversions could block the `getaddrinfo` of their requests.
-        self.executor = ThreadPoolExecutor(max_concurrency, "stagedex")
+        # A cancelled conversion keeps its thread while its source blocks, but frees its permit.
+        self.executor = ThreadPoolExecutor(sys.maxsize, "stagedex")
+        self.conversion_permits = asyncio.Semaphore(max_concurrency)
         self.cleanups: set[asyncio.Task[object]] = set()
 
 
@@ -90,9 +93,10 @@ class AsyncioRuntime:
         resources, runner = self._get_resources(), _LoopRunner()
         context = contextvars.copy_context()
         try:
-            return await resources.loop.run_in_executor(
-                resources.executor, lambda: context.run(convert, runner)
-            )
+            async with resources.conversion_permits:
+                return await resources.loop.run_in_executor(
+                    resources.executor, lambda: context.run(convert, runner)
+                )
         finally:
             runner.cancel_operations()
 

@@ -12,7 +12,7 @@ import ssl
 from collections.abc import Callable
 from typing import Any
 
-from ._runtime import Socket, T, poll_socket
+from ._runtime import Socket, T, interrupt_socket, poll_socket
 
 # The number of bytes after which a transfer lets other tasks run, even if the socket is ready.
 _CHUNK_BYTES = 256 << 10
@@ -93,6 +93,9 @@ class _TcpSocket:
     def is_readable(self) -> bool:
         return poll_socket(self._connection)
 
+    def interrupt(self) -> None:
+        interrupt_socket(self._connection)
+
     def close(self) -> None:
         self._connection.close()
 
@@ -131,6 +134,9 @@ class _TlsSocket:
 
     def is_readable(self) -> bool:
         return self._connection.is_readable()
+
+    def interrupt(self) -> None:
+        self._connection.interrupt()
 
     def close(self) -> None:
         self._connection.close()

@@ -38,6 +38,10 @@ class HttpConnection:
     def close(self) -> None:
         self._socket.close()
 
+    def interrupt(self) -> None:
+        """Make the request in progress fail."""
+        self._socket.interrupt()
+
     def is_stale(self) -> bool:
         """Whether the peer has closed or written to this idle connection. If so, close it."""
         return self._socket.is_readable()

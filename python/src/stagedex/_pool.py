@@ -1,9 +1,11 @@
 """Reusable HTTP connections to one URL."""
 
+import contextlib
 import os
 import re
 import ssl
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Callable, Iterator, Mapping
 from urllib.parse import quote, urlsplit
 
 from ._http import Body, HttpConnection
@@ -11,6 +13,7 @@ from ._runtime import Runtime
 from .errors import InvalidInputError
 
 _CONNECT_TIMEOUT = 5.0
+_LIVENESS_INTERVAL = 5.0
 
 
 class ConnectError(OSError):
@@ -54,17 +57,21 @@ class ConnectionPool:
         headers: Mapping[str, str],
         timeout: float,
         on_resend: Callable[[], None],
+        liveness_timeout: float | None = None,
     ) -> tuple[int, memoryview]:
         """Return the response's status and body. The request must be safe to send twice.
 
         `on_resend` is called if it was sent on an idle connection and got no response there.
+        With `liveness_timeout`, the node must answer `/healthz` within it during the request.
         """
 
         async def exchange_messages(connection: HttpConnection) -> tuple[int, memoryview]:
+            target, all_headers = self._path_prefix + path, {**self._headers, **headers}
             try:
-                response = await connection.send_request(
-                    method, self._path_prefix + path, {**self._headers, **headers}, body, timeout
-                )
+                with self._monitor_liveness(connection, liveness_timeout):
+                    response = await connection.send_request(
+                        method, target, all_headers, body, timeout
+                    )
             except BaseException:
                 # After a cancellation too, the next request would get this one's response.
                 connection.close()
@@ -88,6 +95,41 @@ class ConnectionPool:
                 # The peer may have closed the connection before or after it read the request.
                 on_resend()
         return await exchange_messages(await self._open_connection())
+
+    @contextlib.contextmanager
+    def _monitor_liveness(
+        self, connection: HttpConnection, timeout: float | None
+    ) -> Iterator[None]:
+        """Fail the request on `connection` once `/healthz` has had no answer for `timeout` seconds.
+
+        The kernel of a paused node keeps its connections open, so only a request shows the pause.
+        """
+        if timeout is None:
+            yield
+            return
+        answer_time, is_silent = time.monotonic(), False
+
+        async def check_liveness() -> None:
+            nonlocal answer_time, is_silent
+            try:
+                await self.send_request("GET", "/healthz", None, {}, timeout, lambda: None)
+            except OSError as error:
+                # A node that shuts down refuses new connections while it finishes its requests.
+                cause = error.__cause__ if isinstance(error, ConnectError) else error
+                if isinstance(cause, TimeoutError):
+                    if time.monotonic() - answer_time >= timeout:
+                        is_silent = True
+                        connection.interrupt()
+                    return
+            answer_time = time.monotonic()
+
+        try:
+            with self._runtime.repeat_operation(check_liveness, min(timeout, _LIVENESS_INTERVAL)):
+                yield
+        except OSError as error:
+            if is_silent:
+                raise TimeoutError(f"/healthz had no answer for {timeout} s") from error
+            raise
 
     def _take_idle_connection(self) -> HttpConnection | None:
         try:

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import itertools
 import json
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any, Protocol
 
 import pyarrow as pa
@@ -51,24 +51,31 @@ _ColumnGetter = Callable[[], list[ColumnDescription]]
 
 def read_batches(
     rows: Rows, get_columns: Callable[[], list[ColumnDescription]], *, is_repeatable: bool = False
-) -> Iterator[pa.RecordBatch]:
+) -> Generator[pa.RecordBatch, None, None]:
     """Return at least one batch. `get_columns` returns the table's schema, which dicts use.
 
     Only this call uses `get_columns`; the iterator does not.
     With `is_repeatable`, the bytes depend on `rows` alone, as the caller's idempotency key needs.
     """
-    return _iterate_batches(_convert_to_arrow(rows, get_columns, is_repeatable), is_repeatable)
+    return _read_source(_convert_to_arrow(rows, get_columns, is_repeatable), is_repeatable)
+
+
+def _read_source(source: Any, is_repeatable: bool) -> Generator[pa.RecordBatch, None, None]:
+    # The C stream interface passes only the buffers of a batch, and would hide its own schema.
+    # It also truncates the buffer of an empty slice, but keeps its offset.
+    if isinstance(source, pa.RecordBatch):
+        source = pa.RecordBatchReader.from_batches(source.schema, [source])
+    elif isinstance(source, pa.Table):
+        source = source.to_reader()
+    if isinstance(source, pa.RecordBatchReader):
+        yield from _iterate_batches(source, is_repeatable)
+        return
+    # A DuckDB connection runs no other query while its stream is open.
+    with pa.RecordBatchReader.from_stream(source) as reader:
+        yield from _iterate_batches(reader, is_repeatable)
 
 
 def _iterate_batches(reader: Any, is_repeatable: bool) -> Iterator[pa.RecordBatch]:
-    # The C stream interface passes only the buffers of a batch, and would hide its own schema.
-    # It also truncates the buffer of an empty slice, but keeps its offset.
-    if isinstance(reader, pa.RecordBatch):
-        reader = pa.RecordBatchReader.from_batches(reader.schema, [reader])
-    elif isinstance(reader, pa.Table):
-        reader = reader.to_reader()
-    elif not isinstance(reader, pa.RecordBatchReader):
-        reader = pa.RecordBatchReader.from_stream(reader)
     schema = pa.schema(map(_replace_views, reader.schema), reader.schema.metadata or {})
     for field in schema:
         _check_opaque_type(field.name, field.type)

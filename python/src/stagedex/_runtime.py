@@ -35,6 +35,9 @@ class Socket(Protocol):
     def is_readable(self) -> bool:
         """Return at once whether data, an error or the end has arrived. It may consume a byte."""
 
+    def interrupt(self) -> None:
+        """End the stream, also for a call that another thread or task has in progress."""
+
     def close(self) -> None: ...
 
 
@@ -99,6 +102,12 @@ def poll_socket(connection: socket.socket) -> bool:
     return True
 
 
+def interrupt_socket(connection: socket.socket) -> None:
+    """Implement `Socket.interrupt`. `SSLSocket.shutdown` would discard a session that is in use."""
+    with contextlib.suppress(OSError):
+        socket.socket.shutdown(connection, socket.SHUT_RDWR)
+
+
 class _BlockingSocket:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
@@ -114,6 +123,9 @@ class _BlockingSocket:
     def is_readable(self) -> bool:
         self._set_timeout(0)
         return poll_socket(self._connection)
+
+    def interrupt(self) -> None:
+        interrupt_socket(self._connection)
 
     def close(self) -> None:
         self._connection.close()

@@ -137,13 +137,18 @@ class Transport:
         path: str,
         fields: Mapping[str, object],
         idempotency_key: str | None = None,
-        timeout: float | None = None,
         *,
         max_timeout: float = 0,
     ) -> Any:
         body, headers = encode_json(fields), create_write_headers(idempotency_key)
+        response = await self.send_request("POST", path, body, headers, max_timeout=max_timeout)
+        return decode_json(response)
+
+    async def post_scan(self, path: str, fields: Mapping[str, object]) -> Any:
+        """Send a request that a repeat would start anew, and wait while its node is live."""
+        body, headers = encode_json(fields), create_write_headers(None)
         response = await self.send_request(
-            "POST", path, body, headers, timeout, max_timeout=max_timeout
+            "POST", path, body, headers, SCAN_TIMEOUT, liveness_timeout=self.request_timeout
         )
         return decode_json(response)
 
@@ -158,13 +163,15 @@ class Transport:
         *,
         max_timeout: float = 0,
         end_time: float = math.inf,
+        liveness_timeout: float | None = None,
     ) -> memoryview:
         """Return the body of the first successful response.
 
         `timeout` limits each attempt. Every URL gets one attempt; after that, none starts later
         than the monotonic time `deadline`, which defaults to `retry_timeout` after the first
         failure. An attempt that reaches a `timeout` below `max_timeout` doubles it, and is no such
-        failure. The monotonic time `end_time` limits both `timeout` and `deadline`.
+        failure. The monotonic time `end_time` limits both `timeout` and `deadline`. With
+        `liveness_timeout`, an attempt also ends if its node does not answer `/healthz` within it.
         """
         headers = {**self._headers, **(headers or {})}
         async with self.runtime.limit_requests():
@@ -177,6 +184,7 @@ class Transport:
                 deadline,
                 max_timeout,
                 end_time,
+                liveness_timeout,
             )
 
     async def _send_attempts(
@@ -189,6 +197,7 @@ class Transport:
         deadline: float | None,
         max_timeout: float,
         end_time: float,
+        liveness_timeout: float | None,
     ) -> memoryview:
         index, url_count = self._preferred_index, len(self._pools)
         attempt_count, delay = 0, _MIN_RETRY_DELAY
@@ -206,7 +215,7 @@ class Transport:
             timeout = min(timeout, max(end_time - start_time, _MIN_ATTEMPT_TIMEOUT))
             try:
                 status, content = await pool.send_request(
-                    method, path, body, headers, timeout, record_pending_attempt
+                    method, path, body, headers, timeout, record_pending_attempt, liveness_timeout
                 )
             except OSError as cause:
                 error: errors.StagedexError = errors.UnavailableError(

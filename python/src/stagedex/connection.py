@@ -7,7 +7,7 @@ from typing import Any, Self
 
 from ._blocking import BlockingWrapper, wrap_method
 from ._runtime import BlockingRuntime, Runtime
-from ._transport import SCAN_TIMEOUT, Transport, create_write_headers, format_path
+from ._transport import Transport, create_write_headers, format_path
 from ._versions import VersionTracker
 from .errors import ConflictError, InvalidInputError, UnavailableError
 from .responses import ColumnDescription, RepairResult
@@ -163,8 +163,8 @@ class AsyncConnection:
             manifest: The one of a dry run's `candidates` whose content the table gets.
         """
         fields = {"dry_run": dry_run, "manifest": manifest}
-        result: RepairResult = await self._transport.post_json(
-            format_path("tables", name, "repair"), fields, timeout=SCAN_TIMEOUT
+        result: RepairResult = await self._transport.post_scan(
+            format_path("tables", name, "repair"), fields
         )
         return result
 

@@ -1,7 +1,8 @@
 """The handles of a table."""
 
+import contextlib
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Generator, Mapping
 from typing import Any, Literal, TypeVar
 
 import pyarrow as pa
@@ -60,9 +61,14 @@ class AsyncTable:
         batches = await self._transport.runtime.run_conversion(
             functools.partial(self._read_batches, rows, index, idempotency_key)
         )
-        return self._record_write(
-            await append_batches(self._transport, self.name, batches, idempotency_key)
-        )
+        try:
+            result = await append_batches(self._transport, self.name, batches, idempotency_key)
+        finally:
+            # A traceback would keep the source's stream open. After a cancellation, a thread may
+            # still be reading it, which raises `ValueError`.
+            with contextlib.suppress(ValueError):
+                batches.close()
+        return self._record_write(result)
 
     async def import_parquet(
         self,
@@ -145,7 +151,7 @@ class AsyncTable:
         """Delete the rows that match a SQL predicate; each `?` stands for one of `values`."""
         path, fields = self._format_path("delete"), {"filter": bind_values(predicate, values)}
         return self._record_write(
-            await self._transport.post_json(path, fields, idempotency_key, SCAN_TIMEOUT)
+            await self._transport.post_json(path, fields, idempotency_key, max_timeout=SCAN_TIMEOUT)
         )
 
     async def restore(
@@ -287,8 +293,8 @@ class AsyncTable:
 
     async def verify(self, version: int | None = None) -> VerifyResult:
         """Read every file of `version`, and check its checksums and its indexes' coverage."""
-        result: VerifyResult = await self._transport.post_json(
-            self._format_path("verify"), {"version": version}, timeout=SCAN_TIMEOUT
+        result: VerifyResult = await self._transport.post_scan(
+            self._format_path("verify"), {"version": version}
         )
         self._tracker.record_version(result["version"])
         return result
@@ -337,7 +343,7 @@ class AsyncTable:
         index: bool | None,
         idempotency_key: str | None,
         run_operation: OperationRunner,
-    ) -> Iterator[pa.RecordBatch]:
+    ) -> Generator[pa.RecordBatch, None, None]:
         is_repeatable = idempotency_key is not None
         get_columns = functools.cache(lambda: run_operation(self.describe())["schema"])
         rows = select_index(rows, index, get_columns)

@@ -255,13 +255,34 @@ def test_blocked_source_stalls_neither_the_loop_nor_its_cancellation(proxy, tabl
     assert table.count_rows() == 0
 
 
+def test_cancelled_adds_of_blocked_sources_do_not_block_later_calls(proxy, table):
+    is_blocked, is_released = threading.Event(), threading.Event()
+
+    def read_rows():
+        is_blocked.set()
+        is_released.wait()
+        yield {"id": 1}
+
+    async def use_table(table):
+        task = asyncio.create_task(table.add(read_rows()))
+        await wait_for_event(is_blocked)
+        await cancel_task(task)
+        await table.add([{"id": 2}])
+
+    try:
+        run_with_table(proxy.url, table, use_table, max_concurrency=1)
+    finally:
+        is_released.set()
+    assert table.search().consistency("strong").to_list() == [{"id": 2}]
+
+
 def test_write_that_is_cancelled_during_its_conversion_is_never_sent(proxy, table):
     async def use_table(table):
         with proxy.hold_first_response("GET", table.name) as has_arrived:
             task = asyncio.create_task(table.add([{"id": 1}]))
             await wait_for_event(has_arrived)
             await cancel_task(task)
-            # This needs the only thread and the only permit.
+            # This needs the only permit for a conversion, and the only one for a request.
             await table.add([{"id": 2}])
 
     run_with_table(proxy.url, table, use_table, max_concurrency=1)

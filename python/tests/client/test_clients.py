@@ -43,6 +43,16 @@ def create_reader(batch_count, handle_batch=lambda index: None):
     return pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), generate_batches())
 
 
+def test_refused_add_closes_the_stream_of_its_relation(node, small_parts):
+    table, source = node.create_table([{"id": 0}]), duckdb.connect()
+    source.execute("CREATE TABLE items AS SELECT range AS id, 'x' AS name FROM range(4000000)")
+    # The kept error refers to the frames of the call, as a cycle does until it is collected.
+    with pytest.raises(stagedex.InvalidInputError) as refusal:
+        table.add(source.sql("SELECT id, name FROM items"))
+    assert table.add(source.sql("SELECT id FROM items LIMIT 5"))["row_count"] == 5
+    assert "name" in str(refusal.value)
+
+
 def test_delete_command_fails_over_from_a_paused_node(testbed):
     coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
     coordinator.create_table([{"id": 1}])

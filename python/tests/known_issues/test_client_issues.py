@@ -8,16 +8,15 @@ from harness import TABLE, poll_until
 from . import mark_known_issue
 
 
-@mark_known_issue("H106: `delete` ignores `request_timeout`, and waits an hour for a paused node")
-def test_delete_leaves_a_paused_node_for_the_next_url(testbed):
-    coordinator, node = testbed.start_coordinator(), testbed.start_query_node()
-    coordinator.create_table([{"id": 1}, {"id": 2}])
-    table = stagedex.connect([node.url, coordinator.url], request_timeout=2).open_table(TABLE)
-    node.pause()
-    delete = testbed.start_thread(table.delete, "id = 1")
-    has_returned = poll_until(delete.done, 20)
-    node.resume()
-    delete.result()
+@mark_known_issue("H106: behind a load balancer, another node answers the liveness checks")
+def test_verify_leaves_a_silent_node_behind_a_load_balancer(testbed, node):
+    node.create_table([{"id": 1}])
+    proxy = testbed.create_proxy(node)
+    table = stagedex.connect(proxy.url, request_timeout=1).open_table(TABLE)
+    with proxy.hold_first_response("POST", "/verify"):
+        call = testbed.start_thread(table.verify)
+        has_returned = poll_until(call.done, 10)
+    call.result()
     assert has_returned
 
 

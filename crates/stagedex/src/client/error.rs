@@ -17,6 +17,9 @@ pub enum ClientError {
     /// No complete response arrived. The outcome of a write is unknown.
     #[error("{}", describe_transport_error(.0))]
     Transport(reqwest::Error),
+    /// The node stopped answering during a request without a timeout. The outcome of a write is unknown.
+    #[error("the node stopped answering /healthz: {}", describe_error(.0))]
+    Unresponsive(reqwest::Error),
     /// A write was refused after an attempt without a definite answer. A refusal binds no idempotency
     /// key, so that attempt commits if it arrives once the table allows it.
     #[error(
@@ -68,7 +71,7 @@ impl ClientError {
         match self {
             Self::Api { detail, .. } => detail.retryable,
             Self::UnexpectedStatus(status) => matches!(status.as_u16(), 429 | 502..=504),
-            Self::Transport(_) | Self::UnknownOutcome(_) => true,
+            Self::Transport(_) | Self::Unresponsive(_) | Self::UnknownOutcome(_) => true,
             Self::InvalidRequest(_) | Self::InvalidResponse(_) => false,
         }
     }

@@ -101,8 +101,8 @@ impl Client {
         self
     }
 
-    /// Starts no attempt later than `retry_timeout` after the first one failed. The default is
-    /// 60 s; zero disables retries and failover.
+    /// Once each URL has had an attempt, starts none later than `retry_timeout` after the first one
+    /// failed. The default is 60 s; zero disables retries and failover.
     #[must_use]
     pub fn with_retry_timeout(mut self, retry_timeout: Duration) -> Self {
         self.retry_timeout = retry_timeout;
@@ -178,7 +178,8 @@ impl Client {
             let elapsed = first_failure_time
                 .get_or_insert_with(Instant::now)
                 .elapsed();
-            if elapsed >= retry_timeout || (has_tried_all && !has_connected.load(Relaxed)) {
+            let is_exhausted = elapsed >= retry_timeout || !has_connected.load(Relaxed);
+            if self.retry_timeout.is_zero() || (is_exhausted && attempt_count >= urls.len()) {
                 // A read reports a node's answer to one of the last attempts, which names the cause.
                 return Err(match node_error {
                     Some((attempt, node_error))
@@ -225,15 +226,20 @@ impl Client {
     /// The kernel of a paused node keeps its connections open, so only a request shows the pause.
     async fn wait_until_unresponsive(&self, base_url: &Url) -> ClientError {
         let request = Request::get(&["healthz"]);
+        let mut answer_time = Instant::now();
         loop {
             tokio::time::sleep(LIVENESS_INTERVAL).await;
-            // A node that shuts down refuses new connections while it finishes its requests.
+            // A node that shuts down refuses new connections while it finishes its requests. With a
+            // full accept queue, a connection times out before `LIVENESS_TIMEOUT`.
             if let Ok(builder) = request.create_builder(&self.http, base_url).await
                 && let Err(error) = builder.timeout(LIVENESS_TIMEOUT).send().await
                 && error.is_timeout()
-                && !error.is_connect()
             {
-                return error.into();
+                if answer_time.elapsed() >= LIVENESS_TIMEOUT {
+                    return ClientError::Unresponsive(error);
+                }
+            } else {
+                answer_time = Instant::now();
             }
         }
     }
