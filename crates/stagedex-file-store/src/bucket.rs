@@ -7,14 +7,14 @@ use std::path::Path;
 use std::slice;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use s3s::dto::ETagCondition;
 use s3s::{S3Result, s3_error};
 
 use crate::directory::{Directory, TemporaryFile};
 use crate::error::convert_io_error;
 use crate::key_locks::KeyLocks;
-use crate::object::{Object, ObjectMetadata, find_table_directory};
+use crate::object::{Object, ObjectMetadata, find_table_directory, is_table_state};
 
 /// Holds only objects that are durable.
 pub(crate) type Index = BTreeMap<String, Arc<Object>>;
@@ -35,24 +35,48 @@ pub(crate) struct Bucket {
     pub directory: Directory,
     pub index: RwLock<Index>,
     locks: KeyLocks,
+    /// The key and sequence of each replaced file that could not be removed. It would be the key's
+    /// object again after a deletion and a restart.
+    replaced_files: Mutex<Vec<(String, u64)>>,
     reserved_bytes: u64,
 }
 
 impl Bucket {
     pub fn open(data_directory: &Path, reserved_bytes: u64) -> io::Result<Self> {
         let (directory, objects) = Directory::open(data_directory)?;
-        let mut index = Index::new();
-        for object in objects {
-            if let Some(replaced) = index.insert(object.metadata.key.clone(), Arc::new(object)) {
-                directory.remove_file(replaced.sequence)?;
-            }
-        }
-        Ok(Self {
+        let bucket = Self {
             directory,
-            index: RwLock::new(index),
+            index: RwLock::default(),
             locks: KeyLocks::default(),
+            replaced_files: Mutex::default(),
             reserved_bytes,
-        })
+        };
+        for object in objects {
+            bucket.insert_object(Arc::new(object));
+        }
+        Ok(bucket)
+    }
+
+    /// Makes the durable `object` that of its key, and removes the file that it replaces.
+    fn insert_object(&self, object: Arc<Object>) {
+        let key = object.metadata.key.clone();
+        let replaced = self.index.write().insert(key.clone(), object);
+        if let Some(replaced) = replaced
+            && let Err(error) = self.directory.remove_file(replaced.sequence)
+        {
+            tracing::error!(?key, %error, "cannot remove a replaced file");
+            self.replaced_files.lock().push((key, replaced.sequence));
+        }
+    }
+
+    /// Repeats the failed removals of the files that `key` had. The caller holds its lock.
+    fn remove_replaced_files(&self, key: &str) -> io::Result<()> {
+        let mut files = self.replaced_files.lock();
+        while let Some(index) = files.iter().position(|(file_key, _)| file_key == key) {
+            self.directory.remove_file(files[index].1)?;
+            files.swap_remove(index);
+        }
+        Ok(())
     }
 
     /// Runs `operation` on the blocking pool, where it completes even if the client disconnects.
@@ -108,10 +132,10 @@ impl Bucket {
 
     /// Creates the file for a body of `size_bytes` at `key`. Large bodies may not use the reserve, and
     /// a table's small files only half of its bytes. The rest is for the records that drop a table,
-    /// abort a build and let cleanup free space on a full disk.
+    /// abort a build and let cleanup free space on a full disk, whatever their size.
     pub fn create_file(&self, key: &str, size_bytes: u64) -> io::Result<TemporaryFile> {
         const MAX_SMALL_SIZE: u64 = 256 << 10;
-        if size_bytes > MAX_SMALL_SIZE {
+        if size_bytes > MAX_SMALL_SIZE && !is_table_state(key) {
             self.directory
                 .check_free_space(size_bytes, self.reserved_bytes)?;
         } else if find_table_directory(key) == Some("files") && !key.ends_with("/keep-alive") {
@@ -140,36 +164,34 @@ impl Bucket {
         let sequence = self.directory.commit_file(body.path);
         let sequence = sequence.map_err(convert_io_error)?;
         let object = Arc::new(Object { sequence, metadata });
-        let replaced = self.index.write().insert(key.clone(), object.clone());
-        if let Some(replaced) = replaced {
-            self.directory
-                .remove_file(replaced.sequence)
-                .map_err(convert_io_error)?;
-        }
+        self.insert_object(object.clone());
         Ok(object)
     }
 
-    /// Durably deletes those of `keys` that exist.
+    /// Durably deletes those of `keys` that exist. An object that cannot be removed stays, and fails
+    /// the call after the others have been deleted.
     pub fn delete(&self, keys: &[String]) -> io::Result<()> {
         let _guard = self.locks.lock(keys);
-        let objects: Vec<_> = keys
+        let mut objects: Vec<_> = keys
             .iter()
             .filter_map(|key| self.get_object(key).ok())
             .collect();
         if objects.is_empty() {
             return Ok(());
         }
+        let mut result = Ok(());
+        let mut is_removed =
+            |removal: io::Result<()>| removal.map_err(|it| result = Err(it)).is_ok();
+        objects.retain(|object| is_removed(self.remove_replaced_files(&object.metadata.key)));
         // A replaced file whose removal is not durable could outlive its successor in a crash.
         self.directory.sync()?;
-        for object in &objects {
-            self.directory.remove_file(object.sequence)?;
-        }
+        objects.retain(|object| is_removed(self.directory.remove_file(object.sequence)));
         self.directory.sync()?;
         let mut index = self.index.write();
-        for key in keys {
-            index.remove(key);
+        for object in objects {
+            index.remove(&object.metadata.key);
         }
-        Ok(())
+        result
     }
 
     fn check_condition(&self, key: &str, condition: &WriteCondition) -> S3Result<()> {

@@ -149,21 +149,19 @@ impl Directory {
     pub fn remove_file(&self, sequence: u64) -> io::Result<()> {
         match fs::remove_file(self.get_path(sequence, "")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => self.record_failure(result),
+            result => result,
         }
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.check_health()?;
-        self.record_failure(self.handle.sync_all())
-    }
-
-    /// After a failed change of the directory, the disk may disagree with the index in memory.
-    fn record_failure(&self, result: io::Result<()>) -> io::Result<()> {
+        let result = self.handle.sync_all();
         result.inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))
     }
 
-    fn check_health(&self) -> io::Result<()> {
+    /// After a failed [`Self::sync`], the disk may disagree with the index in memory, and a second
+    /// one may succeed without writing the lost changes.
+    pub fn check_health(&self) -> io::Result<()> {
         if self.has_failed.load(Ordering::SeqCst) {
             let message = "an update of the data directory failed; restart the store to write";
             return Err(io::Error::other(message));

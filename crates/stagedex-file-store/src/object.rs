@@ -70,6 +70,17 @@ pub(crate) fn find_table_directory(key: &str) -> Option<&str> {
     window.filter(|_| !is_head).map(|window| window[2])
 }
 
+/// Whether `key` is a head, a checkpoint, a manifest or a chunk of a Stagedex table.
+pub(crate) fn is_table_state(key: &str) -> bool {
+    match find_table_directory(key) {
+        Some(directory) => directory == "metadata",
+        None => {
+            let get_segment = |index| key.rsplit('/').nth(index);
+            get_segment(1) == Some("heads") || get_segment(2) == Some("checkpoints")
+        }
+    }
+}
+
 /// What the end of an object's file holds.
 pub(crate) enum Trailer {
     Valid(ObjectMetadata),

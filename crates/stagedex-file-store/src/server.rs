@@ -87,6 +87,7 @@ pub struct FileStoreCounters {
 
 struct Shared {
     service: S3Service,
+    bucket: Arc<Bucket>,
     uploads: Arc<Uploads>,
     send_window: Arc<SendWindow>,
     throttle: Option<Throttle>,
@@ -113,9 +114,9 @@ impl FileStore {
                 format!("cannot open data directory {path}: {error}"),
             )
         })?;
-        let uploads = Arc::<Uploads>::default();
+        let (bucket, uploads) = (Arc::new(bucket), Arc::<Uploads>::default());
         let mut builder = S3ServiceBuilder::new(Api {
-            bucket: Arc::new(bucket),
+            bucket: bucket.clone(),
             uploads: uploads.clone(),
         });
         builder.set_auth(SimpleAuth::from_single(
@@ -125,6 +126,7 @@ impl FileStore {
         builder.set_access(AccessCheck);
         Ok(Self(Arc::new(Shared {
             service: builder.build(),
+            bucket,
             uploads,
             send_window: SendWindow::new(),
             throttle: options
@@ -133,6 +135,11 @@ impl FileStore {
             options,
             counters: Mutex::default(),
         })))
+    }
+
+    /// Fails if the store refuses all writes until it is restarted.
+    pub fn check_health(&self) -> io::Result<()> {
+        self.0.bucket.directory.check_health()
     }
 
     pub fn get_counters(&self) -> FileStoreCounters {

@@ -316,6 +316,50 @@ async fn a_full_disk_refuses_large_objects_and_accepts_records() {
     );
     store.put_record("head", &1_u8).await.unwrap();
     assert_eq!(store.list("").await.unwrap().len(), 1);
+
+    // A drop may have to write each of these first.
+    let write_object = |path| single_attempt.write_file(path, vec![vec![0; 1 << 20].into()]);
+    for path in ["heads/t", "checkpoints/t/1", "tables/t/metadata/00/1-2"] {
+        write_object(path).await.unwrap();
+    }
+    for path in ["tables/heads/files/heads", "tables/t/logs/1-2/3"] {
+        write_object(path).await.unwrap_err();
+    }
+}
+
+/// Makes the only object's file a directory, which `unlink` refuses. Returns the inverse change.
+fn block_removal(data_directory: &std::path::Path) -> impl FnOnce() + use<> {
+    let mut entries = std::fs::read_dir(data_directory.join("objects")).unwrap();
+    let path = entries.next().unwrap().unwrap().path();
+    let content = std::fs::read(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    move || {
+        std::fs::remove_dir(&path).unwrap();
+        std::fs::write(&path, content).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_failed_removal_stops_only_the_deletion_of_its_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(create_options(directory.path())).await;
+    let client = server.create_client();
+    let (key, other_key) = (Path::from("key"), Path::from("other"));
+    client.put(&key, "old".into()).await.unwrap();
+    let allow_removal = block_removal(directory.path());
+
+    client.put(&key, "new".into()).await.unwrap();
+    client.put(&other_key, "other".into()).await.unwrap();
+    client.delete(&other_key).await.unwrap();
+    // After a restart, the old file would be the object.
+    client.delete(&key).await.unwrap_err();
+    let content = client.get(&key).await.unwrap().bytes().await.unwrap();
+    assert_eq!(content, "new");
+
+    allow_removal();
+    client.delete(&key).await.unwrap();
+    wait_for_file_count(directory.path(), 0).await;
 }
 
 #[tokio::test]

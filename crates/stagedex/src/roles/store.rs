@@ -58,7 +58,8 @@ fn read_credential(name: &str) -> Result<String> {
 
 impl Monitor for FileStore {
     fn check_readiness(&self) -> stagedex_core::Result<()> {
-        Ok(())
+        let health = self.check_health();
+        health.map_err(|error| stagedex_core::Error::unavailable(error.to_string()))
     }
 
     /// The server counts listings as reads, and deletions as writes.
