@@ -391,7 +391,9 @@ impl BuildKind for IndexBuild {
 
     /// The definitions are those of the log, which a leader of another release may have resolved.
     fn create_change(&self, view: &BuildView<'_>) -> Result<Change> {
-        let adopted_names = self.list_adopted_index_names(view.logged);
+        let mut adopted_names = self.list_adopted_index_names(view.logged);
+        // An index that was dropped after its adoption stays dropped.
+        adopted_names.retain(|name| view.latest.find_index(name).is_some());
         let mut names = self.list_index_names();
         names.extend(adopted_names.iter().map(String::as_str));
         let indexes = names.into_iter().filter_map(|name| {

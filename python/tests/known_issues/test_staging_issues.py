@@ -2,7 +2,7 @@
 
 import contextlib
 
-from harness import require_condition, wait_for
+from harness import require_condition
 from stagedex import ScalarIndex, StagedexError, TextIndex
 
 from . import mark_known_issue
@@ -25,17 +25,6 @@ def publish_build(job):
     with contextlib.suppress(StagedexError):
         job.publish()
     return job.status()["state"]
-
-
-@mark_known_issue("P108: a dropped index that a staged rebuild had adopted counts as its own")
-def test_staged_rebuild_survives_the_drop_of_a_later_index(node):
-    table = create_table(node)
-    job = wait_until_staged(table.rebuild_indexes(publish="manual"))
-    table.create_index(TextIndex("title", name="titles")).wait()
-    query = table.search("hat").staged_build(job.build_id)
-    wait_for("the adoption", lambda: query.execute().indexes.get("titles") == job.build_id, 120)
-    table.drop_index("titles")
-    assert publish_build(job) == "committed"
 
 
 @mark_known_issue("P109: a purge compacts the fragments of a staged build", strict=True)

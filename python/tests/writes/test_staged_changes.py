@@ -51,6 +51,20 @@ def test_staged_append_ends_when_its_rows_may_have_returned(testbed, node, opera
     assert list_keys(table) == [1, 2]
 
 
+def test_staged_rebuild_survives_the_drop_of_its_adopted_index(node):
+    table = node.create_table(create_rows(range(3), "red shoe"), ScalarIndex("id", name="keys"))
+    table.delete("id = 1")
+    job = table.rebuild_indexes(publish="manual")
+    assert job.wait()["state"] == "staged"
+    table.create_index(TextIndex("title", name="titles")).wait()
+    query = table.search("shoe").staged_build(job.build_id)
+    wait_for("the adoption", lambda: query.execute().indexes.get("titles") == job.build_id, 120)
+    table.drop_index("titles")
+    assert job.publish()["state"] == "committed"
+    assert [index["name"] for index in table.describe()["indexes"]] == ["keys"]
+    assert list_keys(table) == [0, 2]
+
+
 def test_staged_rebuild_ends_when_its_adopted_index_is_redefined(node):
     table = node.create_table(create_rows(range(3), "red shoe"), ScalarIndex("id"))
     table.delete("id = 1")
