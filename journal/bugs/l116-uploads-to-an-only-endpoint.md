@@ -34,4 +34,14 @@ Until a process has seen a table, each check first lists `heads/`.
 
 **Cost.** On a single custom endpoint, one small GET after each PUT that had no check, and one listing for each process. A cloud service has neither.
 
-**Open, from an independent test by a model.** On MinIO, one unconfirmed write of a node that started on the empty store creates a head there. The node then keeps to that volume, and refuses appends until it restarts.
+## Heads on an empty MinIO
+
+An independent test by a model found that one unconfirmed swap creates a head there. A node that had started on the empty store took that for a table, and refused appends until it restarted.
+
+| Option | Verdict |
+| --- | --- |
+| Require a manifest beside the head | An unconfirmed upload leaves one too. |
+| Move to an older record, by a time in it | A leader that has confirmed writes to the newer volume would then create their head on the older one, without its files. |
+| **Mark a volume as unused until a write of a head is confirmed there** | Chosen. The stores of earlier releases lack the marker, and so count as used. |
+
+**Test.** `test_node_does_not_keep_to_an_empty_store_that_got_an_unconfirmed_head`. **Cost.** One PUT and one DELETE in the life of a store. In a copy without `_store/`, nodes keep to the volume only from its first commit on.

@@ -63,9 +63,18 @@ pub(crate) fn describe_build(term: &Term, table: &str, state: &TransactionState)
     let id = state.transaction().id;
     let mut status = BuildStatus::new(state, term.get_progress(table, id));
     if status.state == BuildState::Running {
-        status.wait_reason = term.options.publisher.describe_capacity_wait(table, id);
+        let capacity_wait = term.options.publisher.describe_capacity_wait(table, id);
+        status.wait_reason = capacity_wait.or_else(|| describe_retries(term, table, id));
     }
     status
+}
+
+fn describe_retries(term: &Term, table: &str, id: TransactionId) -> Option<String> {
+    let key = *term.get_build_handle(table, id)?.key.get()?;
+    term.dispatcher.inspect(|scheduler| {
+        let error = scheduler.get_retried_error(key)?;
+        Some(format!("a task is repeated after this error: {error}"))
+    })
 }
 
 /// Returns the build's transaction. If it is open, waits until its log is replayed, so that its

@@ -58,7 +58,8 @@ pub struct BuildStatus {
     pub submission_time_ms: Option<u64>,
     /// The leader's clock when the build was first staged; null unless it was.
     pub staging_time_ms: Option<u64>,
-    /// Set while a complete build waits because the query tier lacks the capacity to load it.
+    /// Set while the query tier lacks the capacity to load the build, or while the build makes no
+    /// progress and repeats a task after an error, such as the store's.
     #[serde(default)]
     pub wait_reason: Option<String>,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::azure::{AzureCredential, MicrosoftAzure, MicrosoftAzureBuilder};
 use object_store::client::ReqwestConnector;
 use object_store::gcp::{GcpCredential, GoogleCloudStorage, GoogleCloudStorageBuilder};
@@ -21,8 +21,9 @@ type Client = Arc<dyn ObjectStore>;
 pub(crate) struct Endpoint {
     /// Sends each request once, so that a `Store` knows which attempts may have been applied.
     pub client: Client,
-    /// Retries each page by itself, so that a throttled page does not restart a long listing.
-    pub listing_client: Client,
+    /// Retries each page by itself, so that a throttled page does not restart a long listing. Only
+    /// the providers' clients have pages.
+    pub page_client: Option<Arc<dyn PaginatedListStore>>,
     /// Lists a prefix that ends within a segment. Only the providers' clients can.
     pub prefix_client: Option<Arc<dyn PaginatedListStore>>,
 }
@@ -37,7 +38,7 @@ impl Clients {
     /// Returns one endpoint for each of `clients`, which manage their own credentials.
     pub fn from_clients(clients: impl IntoIterator<Item = Client>) -> Self {
         let endpoints = clients.into_iter().map(|client| Endpoint {
-            listing_client: client.clone(),
+            page_client: None,
             prefix_client: None,
             client,
         });
@@ -58,9 +59,10 @@ impl Clients {
         let build_endpoint = |builder: &B| {
             let build_client = |retry| builder.clone().build_client(retry, credentials.clone());
             let client = Arc::new(build_client(limit_retries(0))?);
+            let page_client = Arc::new(build_client(limit_retries(MAX_PAGE_RETRY_COUNT))?);
             Ok(Endpoint {
                 client: client.clone(),
-                listing_client: Arc::new(build_client(limit_retries(MAX_PAGE_RETRY_COUNT))?),
+                page_client: builder.accepts_page_offsets().then_some(page_client as _),
                 prefix_client: Some(client),
             })
         };
@@ -82,6 +84,11 @@ pub(crate) trait ClientBuilder: Clone + Send + Sync + 'static {
     type Credential: Send + Sync;
     type Client: ObjectStore + PaginatedListStore;
 
+    /// Whether the store does not refuse a page's `offset`.
+    fn accepts_page_offsets(&self) -> bool {
+        true
+    }
+
     /// `object_store` exposes its credential providers only through a client.
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<Self::Credential>>;
 
@@ -95,6 +102,11 @@ pub(crate) trait ClientBuilder: Clone + Send + Sync + 'static {
 impl ClientBuilder for AmazonS3Builder {
     type Credential = AwsCredential;
     type Client = AmazonS3;
+
+    fn accepts_page_offsets(&self) -> bool {
+        let is_express = self.get_config_value(&AmazonS3ConfigKey::S3Express);
+        is_express.is_none_or(|value| value == "false")
+    }
 
     fn build_provider(self, retry: RetryConfig) -> Result<Provider<AwsCredential>> {
         Ok(self.with_retry(retry).build()?.credentials().clone())

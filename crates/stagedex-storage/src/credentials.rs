@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use object_store::{CredentialProvider, Result};
+use object_store::{CredentialProvider, Error, Result};
 use parking_lot::Mutex;
 use stagedex_core::SharedEnvironment;
 
@@ -130,8 +130,27 @@ impl<T: Send + Sync + 'static> CredentialProvider for CredentialCache<T> {
         }
         match credential {
             Some((credential, _)) => Ok(credential),
-            None => self.0.clone().fetch_credential().await,
+            None => (self.0.clone().fetch_credential().await).map_err(|error| Error::Generic {
+                store: "credentials",
+                source: Box::new(TokenServiceError(error)),
+            }),
         }
+    }
+}
+
+/// Marks the failure of a request for a token, after which the store's request was not sent.
+#[derive(Debug)]
+pub(crate) struct TokenServiceError(Error);
+
+impl std::fmt::Display for TokenServiceError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for TokenServiceError {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        Some(&self.0)
     }
 }
 

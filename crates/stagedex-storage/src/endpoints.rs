@@ -14,7 +14,7 @@ use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
 use crate::store::{HEAD_DIRECTORY, Location, RESERVED_DIRECTORY};
 use crate::{Payload, Store};
 
-/// A new process has no expired token, so a 401 that lasts this long means a wrong key.
+/// A new process has no expired token, so a refusal that lasts this long means a wrong key.
 const FIRST_ACCESS_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What each endpoint records about itself. The list is empty for a single endpoint.
@@ -40,8 +40,15 @@ fn get_record_path() -> String {
     format!("{RESERVED_DIRECTORY}/endpoints")
 }
 
+/// Exists on an only endpoint from before its record until a write of a head has been confirmed
+/// there. A head alone proves no table: MinIO stores the unconfirmed swaps that reach it while it
+/// lacks its volume.
+fn get_unused_marker_path() -> String {
+    format!("{RESERVED_DIRECTORY}/unused")
+}
+
 impl Store {
-    /// Fails if the store keeps answering 401 to a process that has just started.
+    /// Fails if the store keeps refusing the token of a process that has just started.
     pub(crate) async fn check_token(&self) -> Result<()> {
         let store = self.with_retry_timeout(FIRST_ACCESS_RETRY_TIMEOUT);
         match store.request_record(0).await? {
@@ -105,11 +112,29 @@ impl Store {
     async fn bind_volume(&self) {
         if matches!(self.has_objects(HEAD_DIRECTORY).await, Ok(true))
             && matches!(
+                self.get_object_info(&get_unused_marker_path()).await,
+                Ok(None)
+            )
+            && matches!(
                 self.check_membership(&Membership::default()).await,
                 Ok(true)
             )
         {
             self.shared.is_volume_bound.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Lets every process bind to this volume, if the confirmed write to `path` was that of a head.
+    /// The next such write repeats a failed attempt.
+    pub(crate) async fn mark_volume_as_used(&self, path: &str) {
+        if self.shared.has_endpoint_records.load(Ordering::Relaxed)
+            && !self.shared.is_volume_bound.load(Ordering::Relaxed)
+            && path.split('/').next() == Some(HEAD_DIRECTORY)
+        {
+            let store = self.with_retry_timeout(Duration::ZERO);
+            if store.delete(&[get_unused_marker_path()]).await.is_ok() {
+                store.bind_volume().await;
+            }
         }
     }
 
@@ -196,6 +221,10 @@ impl Store {
                 && !self.check_membership(first).await?
             {
                 return report_loss(0);
+            }
+            if !self.shared.is_volume_bound.load(Ordering::Relaxed) {
+                // A refusal means that another node has written it.
+                _ = self.create_record(&get_unused_marker_path(), &()).await?;
             }
             try_join_all(others.iter().map(|other| self.record_membership(other))).await?;
             return self.record_membership(first).await;

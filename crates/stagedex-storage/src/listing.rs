@@ -1,10 +1,12 @@
 //! Listings, metadata and the store's clock.
 
+mod pages;
 mod range;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta};
@@ -103,18 +105,18 @@ impl Store {
     pub async fn list_directories(&self, directory: &str) -> Result<BTreeSet<String>> {
         let key = &self.parse_key(directory)?;
         let listings = self.shared.endpoints.iter().map(|endpoint| async move {
-            let attempt = |timeout| {
+            let attempt = |timeout| async move {
+                let (mut pages, mut paths) = (endpoint.list_directory_pages(key), Vec::new());
                 self.counters.list_count.add(1);
-                self.await_response(
-                    timeout,
-                    endpoint.listing_client.list_with_delimiter(Some(key)),
-                )
+                while let Some(page) = self.await_response(timeout, pages.try_next()).await? {
+                    paths.extend(page);
+                }
+                Ok(paths)
             };
             let listing = self.retry(LARGE_REQUEST_TIMEOUT, attempt).await;
             listing.map_err(|failure| failure.into_error("list", directory))
         });
-        let listings = try_join_all(listings).await?.into_iter();
-        let paths = listings.flat_map(|listing| listing.common_prefixes);
+        let paths = try_join_all(listings).await?.into_iter().flatten();
         Ok(paths
             .filter_map(|path| path.filename().map(String::from))
             .collect())

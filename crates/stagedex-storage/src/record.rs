@@ -272,8 +272,14 @@ impl Store {
         payload: Payload,
         expected: &ObjectVersion,
     ) -> Result<WriteOutcome> {
-        self.write_conditionally(&self.locate(path)?, payload, Some(expected))
-            .await
+        let location = self.locate(path)?;
+        let outcome = self.write_conditionally(&location, payload, Some(expected));
+        let outcome = outcome.await?;
+        if matches!(outcome, WriteOutcome::Applied(_)) {
+            // The box keeps the futures of all writers small.
+            Box::pin(self.mark_volume_as_used(path)).await;
+        }
+        Ok(outcome)
     }
 
     /// Tries to write `value` over `expected`, or to a missing `path`. Only a read shows the outcome.

@@ -9,6 +9,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use stagedex_core::{Error, Result};
 
 use crate::Store;
+use crate::credentials::TokenServiceError;
 use crate::error_text::{describe_error, find_cause};
 use crate::store::MAX_CONCURRENT_TRANSFERS;
 
@@ -35,19 +36,24 @@ const TRANSIENT_CODES: [&str; 6] = [
     "Md5Mismatch",
 ];
 
-/// Parts of a 400 or 403 response to credentials that a refresh replaces: from S3, from the token
-/// service and the key service behind it, and from Azure. GCS answers 401.
-const CREDENTIAL_ERRORS: [&str; 11] = [
+/// Parts of a 400 or 403 response of S3 or Azure to a token that is wrong or has expired. GCS
+/// answers 401.
+const TOKEN_ERRORS: [&str; 5] = [
     "<Code>ExpiredToken",
     "<Code>InvalidToken<",
     "<Code>TokenRefreshRequired<",
+    "token is expired",
+    "Signature not valid in the specified time frame",
+];
+
+/// Parts of a 400 or 403 response that says nothing against the configured credentials: from S3,
+/// from the token service and the key service behind it, and from Azure.
+const CREDENTIAL_ERRORS: [&str; 6] = [
     "<Code>RequestExpired<",
     "<Code>IDPCommunicationError<",
     "<Code>InvalidIdentityToken<",
     "<Code>Throttling",
     "<Code>KMS.ThrottlingException<",
-    "token is expired",
-    "Signature not valid in the specified time frame",
     "Request date header too old",
 ];
 
@@ -73,9 +79,10 @@ pub(crate) enum Failure {
     Disconnected(String),
     /// A 429, which GCS answers to more than one write a second of one object.
     Throttled(String),
-    /// The credentials have expired, could not be refreshed, or have lost their permissions.
+    /// The credentials could not be checked or refreshed, or have lost their permissions.
     Unauthenticated(String),
-    /// A 401, which GCS and Azure answer to an expired token and to a wrong one alike.
+    /// The store refused a token, or the token service refused to issue one. The answer is the same
+    /// for an expired token and for a wrong one.
     TokenRefused(String),
     NotFound,
     NotModified,
@@ -161,7 +168,9 @@ impl From<object_store::Error> for Failure {
             _ if is_disconnected => Self::Disconnected(describe_error(&error)),
             _ if status == Some(416) => Self::RangeNotSatisfiable,
             _ if status == Some(429) => Self::Throttled(describe_error(&error)),
-            _ if status == Some(401) => Self::TokenRefused(describe_error(&error)),
+            _ if status == Some(401) || TOKEN_ERRORS.iter().any(|text| body.contains(text)) => {
+                Self::TokenRefused(describe_error(&error))
+            }
             _ if CREDENTIAL_ERRORS.iter().any(|text| body.contains(text)) => {
                 Self::Unauthenticated(describe_error(&error))
             }
@@ -170,6 +179,9 @@ impl From<object_store::Error> for Failure {
             }
             E::Generic { .. } if matches!(status, None | Some(408 | 500 | 502..)) => {
                 Self::Transient(describe_error(&error))
+            }
+            _ if find_cause::<TokenServiceError>(&error).is_some() => {
+                Self::TokenRefused(describe_error(&error))
             }
             _ => Self::Permanent(describe_error(&error)),
         }

@@ -180,6 +180,19 @@ def test_build_commits_no_file_that_reached_only_an_empty_store(testbed, is_reco
     assert sorted(row["id"] for row in rows) == [1, 2]
 
 
+def test_node_does_not_keep_to_an_empty_store_that_got_an_unconfirmed_head(testbed):
+    testbed.start_coordinator().create_table(create_products(0, 2), auto_index=False)
+    head = testbed.read_object(f"data/heads/{TABLE}")
+    restart_store(testbed.store, testbed.directory / "empty")
+    # MinIO applies the leader's swap to the missing key.
+    testbed.write_object(f"data/heads/{TABLE}", head)
+    node = testbed.start_query_node(must_be_ready=False)
+    wait_for("the node's registration", lambda: testbed.list_objects("data/query-tier"), 300)
+    wait_for("the node's listener", lambda: is_listening(node.port), 300)
+    restart_store(testbed.store, testbed.directory / "store")
+    wait_for("a write", lambda: node.send_post("append", create_products(2, 1)).status == 200, 120)
+
+
 @pytest.mark.parametrize("restarts_all_nodes", [False, True])
 def test_nodes_that_started_on_an_empty_store_write_once_its_volume_is_back(
     testbed, restarts_all_nodes

@@ -46,6 +46,7 @@ impl Scheduler {
             added_at: now,
             initial_age: build.age,
             progressed_at: now,
+            retried_error: None,
             unlogged_entries: Vec::new(),
             failure: None,
             counters: build.counters,
@@ -161,7 +162,7 @@ impl Scheduler {
             let Some(build) = self.builds.get_mut(&key) else {
                 return;
             };
-            build.progressed_at = now;
+            (build.progressed_at, build.retried_error) = (now, None);
             if let LogEntry::Accept(accepted) = &entry
                 && build.logged.is_acceptable(&accepted.attempt)
             {

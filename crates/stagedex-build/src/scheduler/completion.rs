@@ -134,6 +134,8 @@ impl Scheduler {
             self.record_worker_failure(worker);
         }
         if error.is_retryable() {
+            let build = self.builds.get_mut(&key.build);
+            build.expect("the lease was valid").retried_error = Some(error);
             return;
         }
         let task = self.get_started_task(key).expect("the lease was valid");

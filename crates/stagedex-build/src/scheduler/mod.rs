@@ -86,6 +86,8 @@ struct Build {
     progressed_at: Duration,
     unlogged_entries: Vec<LogEntry>,
     failure: Option<Error>,
+    /// The latest error since `progressed_at` for which a task is repeated without limit.
+    retried_error: Option<Error>,
     counters: AttemptCounters,
     /// The tasks that had a lease in their current generation and have no logged acceptance.
     started_tasks: BTreeMap<TaskId, StartedTask>,

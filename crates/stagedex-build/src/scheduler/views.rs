@@ -67,6 +67,11 @@ impl Scheduler {
         self.builds.get(&key)?.failure.as_ref()
     }
 
+    /// Returns the latest error that a task was repeated for, unless the build has progressed since.
+    pub fn get_retried_error(&self, key: BuildKey) -> Option<&Error> {
+        self.builds.get(&key)?.retried_error.as_ref()
+    }
+
     /// Returns the progress of a current or recently removed build.
     pub fn get_progress(&self, key: BuildKey) -> Option<BuildProgress> {
         let Some(build) = self.builds.get(&key) else {

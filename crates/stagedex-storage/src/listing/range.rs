@@ -61,21 +61,16 @@ impl Store {
     ) -> Result<Vec<T>> {
         let key = &self.parse_key(directory)?;
         let offset = &range.offset.map(|it| self.parse_key(it)).transpose()?;
-        let client = &self.shared.endpoints[range.endpoint_index].listing_client;
+        let endpoint = &self.shared.endpoints[range.endpoint_index];
         let is_in_range = |metadata: &&ObjectMeta| {
             (range.last_path).is_none_or(|last| self.strip_prefix(&metadata.location) <= last)
         };
         let attempt = |timeout| async move {
-            let listing = match offset {
-                Some(offset) => client.list_with_offset(Some(key), offset),
-                None => client.list(Some(key)),
-            };
-            let mut pages = listing.try_ready_chunks(KEYS_PER_REQUEST);
+            let mut pages = endpoint.list_object_pages(key, offset.as_ref());
             let (mut objects, mut listed_count, mut excess_count) = (Vec::new(), 0, 0);
             let (mut is_ordered, mut previous_key) = (true, None);
             while objects.len() <= max_count && !(is_ordered && excess_count >= ORDER_CHECK_COUNT) {
-                let next_page = async { pages.try_next().await.map_err(|error| error.1) };
-                let Some(mut page) = self.await_response(timeout, next_page).await? else {
+                let Some(mut page) = self.await_response(timeout, pages.try_next()).await? else {
                     break;
                 };
                 objects.extend(page.iter().filter(is_in_range).filter_map(select));
@@ -85,7 +80,7 @@ impl Store {
                     .iter()
                     .chain(page.iter().map(|it| &it.location));
                 is_ordered &= keys.is_sorted();
-                previous_key = page.pop().map(|it| it.location);
+                previous_key = page.pop().map(|it| it.location).or(previous_key);
             }
             let page_count = listed_count.div_ceil(KEYS_PER_REQUEST).max(1);
             self.counters.list_count.add(page_count);

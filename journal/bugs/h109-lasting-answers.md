@@ -1,0 +1,18 @@
+# H109: a provider's lasting answer counted as an outage without end
+
+Found by an independent test by a model, on mocks and on MinIO.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After 300 empty pages of Azure, no cleanup pass completed. | The timeout covered the wait for the next object, and a retry started at the first page. | Listings request pages themselves, and the timeout covers one. S3 Express refuses a page's offset, so it keeps the earlier listing. |
+| A node with a wrong or expired static token neither exited nor served. | Only a 401 ended the start. | So does every refusal of a token, after the same 5 s. Throttling of the token service is still retried. |
+| Under a lasting 403, a build was `running` without a cause. | Only the logs had the error of a task that is repeated without limit. | `wait_reason` has the latest one until the build progresses. It appears when the first attempt fails, after 60 s. |
+| `verify` did not name an object that MinIO had found corrupt. | MinIO answers 503 `SlowDownRead`, which is retried like an outage. | `verify` reports the object if that answer lasts 10 s, the store's own record is readable, and one more read fails. |
+
+**Rejected.** Taking that answer for damage everywhere. MinIO also gives it while the drives of one erasure set are offline, and a repair would then replace an intact head.
+
+**Left.** So `table repair` fails on a head that MinIO cannot read. Delete that object first.
+
+**Tests.** `test_lasting_answers.py`. The test of `wait_reason` was an expected failure with a limit of 20 s, which is less than one attempt takes.
+
+**Cost.** None known.

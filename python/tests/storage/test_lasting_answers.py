@@ -1,0 +1,96 @@
+"""Answers of the store or its token service that do not end by themselves."""
+
+import json
+import time
+from urllib.parse import parse_qsl, urlsplit
+
+from harness import TABLE, create_products, poll_until
+from harness.proxies import HttpProxy, Reply, create_store_error
+from stagedex import TextIndex
+
+from .test_stores import PARQUET_CONTENT, use_mock_store
+
+SLOW_TIMEOUT = 400
+# Together they take longer than the longest timeout of a store request, which is 40 s.
+EMPTY_PAGE_COUNT, PAGE_SECONDS = 90, 0.5
+
+
+def test_status_of_a_build_names_the_denial_of_its_writes(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
+    table = coordinator.create_table(create_products(0, 10))
+    denial = create_store_error(403, "AccessDenied")
+    worker.store_proxy.intercept_requests("PUT", "", lambda _: denial)
+    job = table.create_index(TextIndex("title"))
+
+    def is_explained():
+        status = job.status()
+        return status["state"] != "running" or "AccessDenied" in json.dumps(status)
+
+    # An attempt fails once the worker has retried its write for 60 s.
+    assert poll_until(is_explained, SLOW_TIMEOUT), job.status()
+    worker.store_proxy.clear_fault()
+    status = coordinator.wait_for_build(job, SLOW_TIMEOUT)
+    assert (status["state"], status["wait_reason"]) == ("committed", None)
+
+
+def test_import_waits_while_the_token_service_answers_400(testbed):
+    store, coordinator = use_mock_store(testbed, "az"), testbed.start_coordinator()
+    store.put_object("incoming/rows.parquet", PARQUET_CONTENT)
+    token = Reply(200, json.dumps({"access_token": "test-token", "expires_in": 3600}).encode())
+    error = {"error": "invalid_request", "error_description": "AADSTS70021"}
+    token_service = testbed.stack.enter_context(HttpProxy(target_port=0))
+    token_service.handle_http = lambda _: token
+    (testbed.directory / "federated-token").write_text("test-assertion")
+    del testbed.environment["AZURE_STORAGE_SAS_KEY"]
+    testbed.start_worker(
+        AZURE_CREDENTIAL_TYPE="workload_identity",
+        AZURE_AUTHORITY_HOST=token_service.url,
+        AZURE_CLIENT_ID="client",
+        AZURE_TENANT_ID="tenant",
+        AZURE_FEDERATED_TOKEN_FILE=str(testbed.directory / "federated-token"),
+    )
+    # The worker has no cached token for the source, so the import needs the token service at once.
+    token_service.handle_http = lambda _: Reply(400, json.dumps(error).encode())
+    job = coordinator.create_table().import_parquet("az://stagedex/incoming")
+    coordinator.wait_for_build(job, 20)
+    token_service.handle_http = lambda _: token
+    status = coordinator.wait_for_build(job)
+    assert status["state"] == "committed", status["error"]
+
+
+def test_node_with_a_wrong_session_token_exits(testbed):
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.handle_http = lambda _: create_store_error(400, "InvalidToken")
+    coordinator = testbed.start_coordinator(store_proxy=proxy, must_be_ready=False)
+    assert poll_until(lambda: not coordinator.is_running(), 120)
+    assert "InvalidToken" in coordinator.log_path.read_text()
+
+
+def test_listing_completes_after_many_empty_pages(testbed):
+    store, coordinator = use_mock_store(testbed, "az"), testbed.start_coordinator()
+    coordinator.create_table([{"id": 1}])
+
+    def insert_empty_pages(request):
+        parameters = dict(parse_qsl(urlsplit(request.path).query))
+        page_index = int(parameters.get("marker", 0))
+        if parameters.get("prefix") != "data/heads/" or page_index == EMPTY_PAGE_COUNT:
+            return store.serve_request(request)
+        time.sleep(PAGE_SECONDS)
+        page = f"<Blobs></Blobs><NextMarker>{page_index + 1}</NextMarker>"
+        return Reply(200, f"<EnumerationResults>{page}</EnumerationResults>".encode())
+
+    store.handle_http = insert_empty_pages
+    response = coordinator.send_post("/v1/cleanup", {"dry_run": False}, timeout=SLOW_TIMEOUT)
+    assert response.status == 200
+
+
+def test_verify_names_the_file_that_minio_cannot_read(testbed):
+    testbed.start_coordinator()
+    node = testbed.start_query_node(store_proxy=True)
+    table = node.create_table(create_products(0, 10), auto_index=False)
+    [path] = [file["path"] for file in table.list_files() if file["path"].endswith(".parquet")]
+    refusal = create_store_error(503, "SlowDownRead")
+    node.store_proxy.intercept_requests("GET", path, lambda _: refusal)
+    result = node.send_post(f"/v1/tables/{TABLE}/verify", {}, timeout=SLOW_TIMEOUT)
+    [error] = result.require_success()["errors"]
+    assert path.rpartition("/")[2] in error
