@@ -102,7 +102,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L113 | A repair drops commits silently | Partly fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
 | L115 | A forward step of the store's clock frees keys and versions | Fixed | [1](l115-forward-step-of-the-store-clock.md) |
-| L116 | A store that restarted empty accepts writes | Fixed, but for a refusal on MinIO | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
+| L116 | A store that restarted empty accepts writes | Fixed | [1](l116-endpoint-restarted-empty.md), [2](l116-uploads-to-an-only-endpoint.md) |
 | L117 | A bound date matches text that is no date | Fixed | [1](l117-bound-dates-as-strings.md) |
 | L118 | A skipped row widens its columns | Fixed | [1](l118-skipped-row-widens-columns.md) |
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
@@ -227,7 +227,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H23 | A hung cache disk delays every write | Fixed | [1](h23-hung-cache-disk.md) |
 | H24 | An index restore starves under appends | Fixed | [1](h24-index-restore-under-appends.md) |
 | H25 | One unreadable table stops the cleanup and takeover of all | Fixed | [1](h25-one-table-stops-all.md) |
-| H26 | A file store without inodes never recovers | Partly fixed; see H108 | [1](h26-file-store-without-inodes.md) |
+| H26 | A file store without inodes never recovers | Fixed; see H108 | [1](h26-file-store-without-inodes.md) |
 | H27 | `verify` waits for workers without the store | Fixed | [1](h27-verify-on-worker-without-store.md) |
 | H28 | A node with a slow store finds no leader | Fixed | [1](h28-slow-read-of-the-lease.md) |
 | H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
@@ -266,10 +266,10 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H103 | One kind of query fails the others | Open | |
 | H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Open | |
-| H106 | Clients do not leave a paused node | Open | |
+| H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
 | H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |
-| H108 | A nearly full file store blocks a drop | Open | |
-| H109 | A lasting answer counts as an endless outage | Open | |
+| H108 | A nearly full file store blocks a drop | Fixed | [1](h108-full-file-store.md) |
+| H109 | A lasting answer counts as an endless outage | Partly fixed | [1](h109-lasting-answers.md) |
 | H110 | A cancelled step leaves things behind | Open | |
 | H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
 | H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md), [2](h112-zero-vector.md) |
@@ -280,9 +280,9 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H117 | A rebuild with appends overloads the tier | Partly fixed | [1](h117-rebuild-unloads-what-queries-need.md), [2](../rebuild-under-load.md) |
 | H118 | An ejection overloads the other nodes | Partly fixed | [1](h118-ejection-removes-capacity.md) |
 | H119 | A failed log write ends its task | Fixed | [1](h119-failed-log-write.md) |
-| H120 | A 400 of the token service fails builds and queries | Open | [1](h120-token-service-error.md) |
+| H120 | A 400 of the token service fails builds and queries | Fixed | [1](h120-token-service-error.md) |
 | H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
-| H122 | The file store refuses writes after one I/O error | Open | [1](h122-file-store-after-an-io-error.md) |
+| H122 | The file store refuses writes after one I/O error | Fixed | [1](h122-file-store-after-an-io-error.md) |
 | H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
 | H124 | The head grows while an append is staged | Fixed | [1](h124-head-grows-while-staged.md) |
 | H125 | A rolling restart of many workers fails a build | Fixed | [1](h125-rolling-restart-fails-a-build.md) |
@@ -347,7 +347,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P105 | A widening breaks a filter on two columns | Open | [1](p105-comparison-of-two-columns.md) |
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Open | [1](p107-index-restore-after-a-purge.md) |
-| P108 | The drop of a later index ends a staged rebuild | Open | [1](p108-dropped-adopted-index.md) |
+| P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
 | P109 | A purge ends a staged build of another index | Open | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |

@@ -26,7 +26,7 @@ Since a checkpoint now shows that a name was used, the manual's steps to discard
 
 The margin was first rejected because the bound on column ids grows by 2,048 for each version, and would overflow. `subtract_margins` now leaves it out of that bound, so a later restore across the gap still works.
 
-**Left.** Nothing can name such a commit, so every repair of a lost head states that it would be lost. If the head and all objects of a repair are lost again, the next repair assigns the same numbers. The files of a build or an import without a manifest are not kept.
+**Left.** Nothing can name such a commit, so every repair of a lost head states that it would be lost. If the head and all objects of a repair are lost again, the next repair assigns the same numbers, unless the leader still has the head in memory. The store then has the same bytes as before the first repair, as after the restore of a backup, so no rule that reads the store can tell the two apart. A margin that grows with the clock would separate only repairs that are 17 minutes apart, since every counter finds earlier margins as multiples of a constant; a random one could be lower than a number that clients have seen. The files of a build or an import without a manifest are not kept.
 
 **Tests.** table: `repair_losses.rs`; `test_repair_does_not_reuse_the_number_of_a_lost_commit_without_a_file`. Tests that name the version after a repair now add the margin.
 
