@@ -17,7 +17,7 @@ use crate::{
 /// Covers a change of leader after a pause of 40 s.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Limits the wait for a paused leader, which accepts a request and does not answer.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -90,11 +90,11 @@ impl TransactionClient {
             .await
     }
 
-    /// See [`TableCommand::Pin`].
+    /// See [`TableCommand::Pin`]. It makes one attempt, since pins need no leader.
     pub(crate) async fn pin_versions(&self, table: &str, versions: Vec<VersionId>) -> Result<()> {
-        self.send(table, TableCommand::Pin(versions))
-            .await
-            .map(drop)
+        let (table, command) = (table.into(), TableCommand::Pin(versions));
+        let request = TableRequest { table, command };
+        self.client.send_request(request).await.map(drop)
     }
 
     /// See [`crate::Head::update_staging`].
@@ -358,12 +358,17 @@ impl TransactionClient {
     async fn send(&self, table: &str, command: TableCommand) -> Result<TableResponse> {
         let table = table.into();
         let request = TableRequest { table, command };
-        let deadline = self.environment.now().saturating_add(self.retry_timeout);
+        let compute_deadline = || self.environment.now().saturating_add(self.retry_timeout);
+        let mut deadline = compute_deadline();
         let mut delay = MIN_RETRY_DELAY;
         loop {
             let attempt = self.client.send_request(request.clone());
             let result = self.environment.timeout(ATTEMPT_TIMEOUT, attempt).await;
             let error = match result {
+                Some(Ok(TableResponse::Queued)) => {
+                    deadline = compute_deadline();
+                    continue;
+                }
                 Some(Err(error)) if error.is_retryable() => error,
                 Some(result) => return result,
                 None => Error::unavailable(format!(

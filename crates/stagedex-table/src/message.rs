@@ -71,6 +71,8 @@ pub enum TableResponse {
     Contended {
         fencing_token: u64,
     },
+    /// `Commit` waits for other writers, and has had no effect. A repeat keeps its position in the queue.
+    Queued,
 }
 
 /// The response to `OpenGroup` and `CommitGroup`.

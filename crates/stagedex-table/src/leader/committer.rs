@@ -23,6 +23,7 @@ use super::batch::{Batch, CleanupPlan, Snapshot};
 use super::cleanup::OUTCOME_RETENTION;
 use super::reservation::Reservation;
 use super::{LeaderContext, LeaderEvent, TableState};
+use crate::client::ATTEMPT_TIMEOUT;
 use crate::format::{
     Archive, MetadataStore, Placeholder, StoredHead, StoredManifest, StoredWatermark,
 };
@@ -32,10 +33,12 @@ use crate::{
 };
 
 const MAX_BATCH_SIZE: usize = 256;
-/// Only pins and an earlier leader compete with the committer, so few attempts are ever needed.
+/// Only an earlier leader and one swap of pins in a row compete with the committer.
 const MAX_ATTEMPT_COUNT: usize = 32;
 /// No attempt starts later than this, since the writers have given up by then.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A commit that waits for a reservation gets [`TableResponse::Queued`] within this time.
+const QUEUED_INTERVAL: Duration = Duration::from_secs(ATTEMPT_TIMEOUT.as_secs() / 4);
 
 #[expect(clippy::large_enum_variant, reason = "most commands are requests")]
 pub(super) enum Command {
@@ -132,13 +135,19 @@ impl Committer {
     /// Runs until the leader stops. Commands that are still queued then get no reply.
     pub async fn run(mut self, mut receiver: mpsc::UnboundedReceiver<Pending>) {
         let environment = self.context.store.environment().clone();
+        let mut notification_time = Duration::ZERO;
         while self.context.check_active().is_ok() {
             while let Ok(pending) = receiver.try_recv() {
                 self.queue.push_back(pending);
             }
-            self.queue.retain(|pending| !pending.sender.is_closed());
-            let reservation = self.reservation.get_holder(environment.now());
+            let now = environment.now();
+            self.sort_queue(now);
+            let reservation = self.reservation.get_holder(now);
             let holder = reservation.map(|(holder, _)| holder);
+            if holder.is_some() && now >= notification_time {
+                self.notify_blocked_commits(holder);
+                notification_time = now + QUEUED_INTERVAL;
+            }
             if !self.queue.iter().all(|pending| pending.is_blocked(holder)) {
                 let _guard = self.swap_lock.clone().lock_owned().await;
                 let result = self.confirm_batch(holder).await;
@@ -146,12 +155,56 @@ impl Committer {
                 continue;
             }
             let received = match reservation {
-                Some((_, remaining)) => environment.timeout(remaining, receiver.recv()).await,
+                Some((_, remaining)) => {
+                    let timeout = remaining.min(notification_time - now);
+                    environment.timeout(timeout, receiver.recv()).await
+                }
                 None => Some(receiver.recv().await),
             };
             match received {
                 Some(None) => return,
                 pending => self.queue.extend(pending.flatten()),
+            }
+        }
+    }
+
+    /// Removes abandoned commands, and puts the commits in the order of their turns. Other commands keep
+    /// their positions.
+    fn sort_queue(&mut self, now: Duration) {
+        self.queue.retain(|pending| !pending.sender.is_closed());
+        let mut slots = Vec::from_iter(self.queue.drain(..).map(Some));
+        let mut commits = Vec::new();
+        for slot in &mut slots {
+            if let Some(pending) = slot
+                && let Some(id) = pending.get_commit().map(|request| request.transaction)
+            {
+                self.reservation.record_arrival(id, now);
+                let is_group = matches!(
+                    pending.command,
+                    Command::Request(TableCommand::CommitGroup { .. })
+                );
+                commits.push((self.reservation.get_priority(id, is_group), slot.take()));
+            }
+        }
+        commits.sort_by_key(|&(priority, _)| priority);
+        let mut commits = commits.into_iter().filter_map(|(_, pending)| pending);
+        (self.queue).extend(
+            slots
+                .into_iter()
+                .filter_map(|slot| slot.or_else(|| commits.next())),
+        );
+    }
+
+    /// Without a response, their writers would take the leader for unreachable.
+    fn notify_blocked_commits(&mut self, holder: Option<TransactionId>) {
+        for pending in std::mem::take(&mut self.queue) {
+            if matches!(pending.command, Command::Request(TableCommand::Commit(_)))
+                && pending.is_blocked(holder)
+            {
+                let (response, snapshot) = (Some(TableResponse::Queued), self.snapshot.clone());
+                pending.sender.send(Ok(Reply { response, snapshot })).ok();
+            } else {
+                self.queue.push_back(pending);
             }
         }
     }
@@ -301,6 +354,9 @@ impl Committer {
                 self.queue.push_back(pending);
                 continue;
             };
+            if let Some(request) = pending.get_commit() {
+                self.reservation.record_decision(request.transaction);
+            }
             let snapshot = self.snapshot.clone();
             let reply = response.map(|response| Reply { response, snapshot });
             pending.sender.send(reply).ok();

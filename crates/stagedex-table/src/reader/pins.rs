@@ -10,6 +10,9 @@
 //!
 //! A leader that commits without a gap wins every swap against a node that is further from the
 //! store. Such a node asks the leader to write the pin, and gets its lease in the same way.
+//!
+//! Conversely, pins without a gap win every swap against a commit, which first writes its manifest. So
+//! after a swap that has pinned, a node asks the leader first, and swaps only if that does not answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -51,6 +54,8 @@ struct Leases {
     last_observation: Option<(u64, Duration)>,
     /// The duration of the last read of the head.
     read_latency: Duration,
+    /// Set while the last request to the leader has failed.
+    is_leader_unreachable: bool,
 }
 
 impl Leases {
@@ -165,11 +170,11 @@ impl Pins {
     }
 
     /// Extends the lease on `version` unless it is recent. Fails if the version has expired.
-    pub async fn renew_lease(&self, version: VersionId) -> Result<()> {
+    pub async fn renew_lease(self: &Arc<Self>, version: VersionId) -> Result<()> {
         self.waiting_versions.lock().insert(version);
         let _waiting = WaitingVersion(self, version);
         let _guard = self.renewal.lock().await;
-        let mut records = Vec::new();
+        let (mut records, mut has_asked_leader) = (Vec::new(), false);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             if self.has_recent_lease(version) {
                 return Ok(());
@@ -183,12 +188,27 @@ impl Pins {
                 .await?;
             let read_duration = self.environment().now() - start_time;
             self.observe_head(&stored.head, start_time);
-            if self.pin_versions(&stored, &records, start_time).await? {
+            let unpinned = self.list_unpinned(&stored.head, &records);
+            if unpinned.iter().all(|record| record.id != version) {
                 return Ok(());
             }
+            let head = &stored.head;
+            let follows_pins = head.pins.values().any(|&pin| pin == head.sequence);
+            let is_leader_unreachable = self.leases.lock().is_leader_unreachable;
+            if follows_pins
+                && !is_leader_unreachable
+                && !std::mem::replace(&mut has_asked_leader, true)
+                && self.send_pins(&unpinned).await
+            {
+                continue;
+            }
+            let is_pinned = self.pin_versions(&stored, &unpinned).await?;
             // The first swap may have lost to the same pin of another process.
-            if attempt_index > 0 {
-                self.request_pins(&records);
+            if is_leader_unreachable || !is_pinned && attempt_index > 0 {
+                self.request_pins(unpinned);
+            }
+            if is_pinned {
+                return Ok(());
             }
             // The random delay desynchronizes this pin from the swaps that it lost to.
             self.back_off(read_duration).await;
@@ -220,51 +240,57 @@ impl Pins {
         response.ok_or_else(create_error)?.map(drop)
     }
 
-    /// Asks the leader to pin `records`, unless a request is in flight. Pins need no leader, so
-    /// nothing waits for its answer.
-    fn request_pins(&self, records: &[VersionRecord]) {
-        let guard = self.leader_request.clone().try_lock_owned();
-        let (Some(leader), Ok(guard)) = (self.leader.get().cloned(), guard) else {
+    /// Asks the leader once to pin `records`, and returns whether it has.
+    async fn send_pins(&self, records: &[VersionRecord]) -> bool {
+        let Some(leader) = self.leader.get() else {
+            return false;
+        };
+        let versions = records.iter().map(|record| record.id).collect();
+        let request = leader.pin_versions(&self.metadata.table, versions);
+        let response = self.environment().timeout(LEADER_TIMEOUT, request).await;
+        let is_pinned = matches!(response, Some(Ok(())));
+        self.leases.lock().is_leader_unreachable = !is_pinned;
+        is_pinned
+    }
+
+    /// Runs [`Self::send_pins`] in the background, unless such a request is in flight.
+    fn request_pins(self: &Arc<Self>, records: Vec<VersionRecord>) {
+        let Ok(guard) = self.leader_request.clone().try_lock_owned() else {
             return;
         };
-        let (table, environment) = (self.metadata.table.clone(), self.environment().clone());
-        let versions = records.iter().map(|record| record.id).collect();
+        let pins = self.clone();
         self.environment().spawn(Box::pin(async move {
-            let request = leader.pin_versions(&table, versions);
-            environment.timeout(LEADER_TIMEOUT, request).await;
+            pins.send_pins(&records).await;
             drop(guard);
         }));
     }
 
-    /// Takes leases on `records`, by one swap if any of them lacks a recent one. Returns false if
-    /// that swap is not confirmed. The read of `stored` began at `read_time`.
-    async fn pin_versions(
-        &self,
-        stored: &StoredHead,
-        records: &[VersionRecord],
-        read_time: Duration,
-    ) -> Result<bool> {
+    /// Completes the leases on `records` that the pins of others have granted, and returns those that
+    /// still lack a recent one. `head` has just been observed.
+    fn list_unpinned(&self, head: &Head, records: &[VersionRecord]) -> Vec<VersionRecord> {
         let mut unpinned = Vec::new();
         for &record in records {
             if let Some(lease) = self.leases.lock().by_serial.get_mut(&record.id.serial()) {
                 lease.record = Some(record);
             }
-            if !self.has_recent_lease(record.id) && stored.head.latest != Some(record) {
+            if !self.has_recent_lease(record.id) && head.latest != Some(record) {
                 unpinned.push(record);
             }
         }
-        let (mut start_time, duration) = (read_time, stored.head.get_lease_duration());
-        if !unpinned.is_empty() {
-            let mut next = stored.head.create_successor();
-            unpinned.iter().try_for_each(|record| next.pin(record.id))?;
-            start_time = self.environment().now();
-            let metadata = self.create_timed_metadata();
-            let WriteOutcome::Applied(_) = metadata.swap_pins(stored, &next).await? else {
-                return Ok(false);
-            };
-        }
+        unpinned
+    }
+
+    /// Takes leases on `records` by one swap. Returns false if that is not confirmed.
+    async fn pin_versions(&self, stored: &StoredHead, records: &[VersionRecord]) -> Result<bool> {
+        let mut next = stored.head.create_successor();
+        records.iter().try_for_each(|record| next.pin(record.id))?;
+        let (start_time, duration) = (self.environment().now(), stored.head.get_lease_duration());
+        let metadata = self.create_timed_metadata();
+        let WriteOutcome::Applied(_) = metadata.swap_pins(stored, &next).await? else {
+            return Ok(false);
+        };
         let mut leases = self.leases.lock();
-        for record in unpinned {
+        for &record in records {
             leases
                 .extend_lease(record.id.serial(), start_time, duration)
                 .record = Some(record);

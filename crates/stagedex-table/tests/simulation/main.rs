@@ -8,6 +8,7 @@ mod damaged_metadata;
 mod delayed_heads;
 mod deletion_log;
 mod failover;
+mod fairness;
 mod freshness;
 mod index_restore;
 mod long_history;

@@ -10,7 +10,7 @@ use crate::cluster::*;
 impl Cluster {
     /// Returns copies of one-row appends that are sent now. [`Cluster::try_append`] of the same key
     /// repeats one.
-    fn create_writes(&self, keys: &[&str]) -> Vec<GroupedWrite> {
+    pub fn create_writes(&self, keys: &[&str]) -> Vec<GroupedWrite> {
         let fencing_token = self.get_head().next_transaction_number;
         let create_write = |key: &&str| GroupedWrite {
             key_hash: Fingerprint::compute(key.as_bytes()),
@@ -72,7 +72,7 @@ impl Cluster {
         abort.await.unwrap();
     }
 
-    async fn commit_group(
+    pub async fn commit_group(
         &self,
         request: CommitRequest,
         next_request_id: Option<u64>,
