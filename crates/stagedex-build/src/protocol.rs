@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, TaskAssignment, TaskOutput};
+pub use stagedex_table::INTERMEDIATE_FILE_PREFIX;
+pub(crate) use stagedex_table::is_intermediate_file;
 use stagedex_table::{TableLayout, TransactionId};
 use tokio::sync::mpsc;
 
@@ -106,14 +108,6 @@ pub(crate) const COMPACTION_STAGE: &str = "compact";
 /// Its tasks fail unless their slices are null in the columns that the graph's parameters name.
 pub const COLUMN_CHECK_STAGE: &str = "column_check";
 pub const KEY_LOOKUP_STAGE: &str = "key_lookup";
-
-/// Starts the name of each file that only later tasks read.
-pub const INTERMEDIATE_FILE_PREFIX: &str = "intermediate-";
-
-pub(crate) fn is_intermediate_file(path: &str) -> bool {
-    let file_name = path.rsplit('/').next();
-    file_name.is_some_and(|name| name.contains(INTERMEDIATE_FILE_PREFIX))
-}
 
 /// The table and transaction that own the files of a build.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

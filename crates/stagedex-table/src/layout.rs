@@ -39,6 +39,14 @@ pub fn get_head_name(head_path: &str) -> &str {
         .map_or(head_path, |(_, name)| name)
 }
 
+/// Starts the name of each file of a build that only its later tasks read.
+pub const INTERMEDIATE_FILE_PREFIX: &str = "intermediate-";
+
+pub fn is_intermediate_file(path: &str) -> bool {
+    let file_name = path.rsplit('/').next();
+    file_name.is_some_and(|name| name.contains(INTERMEDIATE_FILE_PREFIX))
+}
+
 /// What a key below a table's prefix holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TableObject<'a> {

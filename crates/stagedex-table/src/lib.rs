@@ -43,7 +43,10 @@ mod settings;
 pub use client::TransactionClient;
 pub use format::{ManifestDelta, ManifestLoader, VersionCursor, VersionPage, read_write_history};
 pub use identifiers::{Fingerprint, FingerprintHasher, ObjectId, TransactionId, VersionId};
-pub use layout::{TABLE_PREFIX, TableLayout, TableObject, get_head_name, validate_table_name};
+pub use layout::{
+    INTERMEDIATE_FILE_PREFIX, TABLE_PREFIX, TableLayout, TableObject, get_head_name,
+    is_intermediate_file, validate_table_name,
+};
 pub use leader::{
     BuildGarbage, CleanupReport, Garbage, Leader, LeaderEvent, LeaseCheck, RepairCandidate,
     RepairOptions, RepairReport, RepairState, TableState,

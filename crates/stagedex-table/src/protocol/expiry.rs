@@ -264,7 +264,11 @@ impl Head {
             _ if is_referenced => None,
             TableObject::Metadata(id) => (id.sequence <= self.sequence)
                 .then(|| "neither the head nor a retained version refers to it".into()),
-            TableObject::File(id, _) if self.held_builds.contains_key(&id) => None,
+            TableObject::File(id, name)
+                if self.held_builds.contains_key(&id) && !crate::is_intermediate_file(name) =>
+            {
+                None
+            }
             TableObject::File(id, _) if self.discarded_transactions.contains_key(&id) => None,
             TableObject::File(id, _) => self.is_closed(id).then(|| {
                 format!("transaction {id} is closed and no retained version refers to it")
