@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use stagedex_core::{Error, ErrorKind, Result};
-use stagedex_table::{Change, CommitRequest, CommitResponse, Manifest, Outcome, Publication};
+use stagedex_core::{Error, ErrorKind, Result, Schema};
+use stagedex_table::{
+    Change, CommitRequest, CommitResponse, Fingerprint, Manifest, Outcome, Publication,
+};
 
 use crate::deletion_files::DeletionFiles;
+use crate::small_write::compute_schema_fingerprint;
 use crate::transaction::WriteTransaction;
 
 const REBASE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -15,7 +18,28 @@ const MAX_REINDEX_COUNT: u32 = 3;
 /// tier has loaded its rows by then, and lacks only deletion files.
 const REBASED_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// See [`WriteTransaction::prefers_group`].
+/// When a small write that began alone ends with [`create_regrouping_error`], in order to join a group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Regrouping {
+    Never,
+    /// Instead of sending its first commit, if its table has become contended.
+    IfContended,
+    /// Once its table no longer has the schema with this fingerprint, which the write would change.
+    UnlessSchema(Fingerprint),
+}
+
+impl Regrouping {
+    /// `schema` is that of the table. No commit of the write may be able to land.
+    pub fn check_schema(self, schema: &Schema) -> Result<()> {
+        match self {
+            Self::UnlessSchema(expected) if compute_schema_fingerprint(schema) != expected => {
+                Err(create_regrouping_error())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 pub(crate) fn create_regrouping_error() -> Error {
     Error::new(ErrorKind::Cancelled, "the write joins a group")
 }
@@ -121,7 +145,7 @@ impl WriteTransaction<'_> {
             reindex_count: 0,
             has_reservation: false,
             deadline: None,
-            prefers_group: self.prefers_group,
+            prefers_group: self.regrouping == Regrouping::IfContended,
         }
     }
 

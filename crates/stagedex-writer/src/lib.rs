@@ -33,6 +33,7 @@ mod segment_upload;
 mod slots;
 mod small_write;
 mod stored_columns;
+mod table_states;
 mod text_order;
 mod transaction;
 mod upsert_input;

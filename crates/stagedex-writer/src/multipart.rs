@@ -145,20 +145,8 @@ impl Writer {
         let outcome = match self.resume_append(table, id).await? {
             Ok(transaction) => {
                 let commit = async {
-                    let request = async {
-                        let request = transaction.collect_parts(part_count).await?;
-                        transaction.seal_parts(part_count).await?;
-                        Ok::<_, Error>(request)
-                    };
-                    let request = request.await;
-                    if let Err(error) = &request
-                        && error.kind == ErrorKind::InvalidInput
-                    {
-                        transaction
-                            .check_concurrent_commit(part_count, error)
-                            .await?;
-                    }
-                    transaction.commit_change(request?).await
+                    let request = transaction.prepare_parts(part_count).await?;
+                    transaction.commit_change(request).await
                 };
                 match transaction.keep_alive_during(commit).await {
                     Ok(outcome) => outcome,
@@ -323,6 +311,7 @@ impl WriteTransaction<'_> {
     async fn confirm_part(&self, part_index: u32, summary: PartSummary) -> Result<PartSummary> {
         let environment = self.writer.store.environment();
         let deadline = environment.now() + SEAL_TIMEOUT;
+        let mut has_resolved_seals = false;
         loop {
             let sealed_count = self
                 .find_excluding_seal(part_index, ListingMode::Confirmed)
@@ -335,6 +324,10 @@ impl WriteTransaction<'_> {
                 return Ok(summary);
             };
             if environment.now() >= deadline {
+                if !std::mem::replace(&mut has_resolved_seals, true) {
+                    self.resolve_seals(0..=part_index).await?;
+                    continue;
+                }
                 return Err(Error::unavailable(format!(
                     "whether part {part_index} counts is unknown, since a commit of transaction {} \
                      with part_count {part_count} has not ended",
@@ -446,10 +439,30 @@ impl WriteTransaction<'_> {
             .await
     }
 
+    /// Returns the commit of the parts `0..part_count`, once a seal for that count is accepted.
+    async fn prepare_parts(&self, part_count: u32) -> Result<CommitRequest> {
+        let seal = async {
+            // A commit that is refused here writes no seal, and so refuses no part.
+            self.check_excluded_parts(part_count, ListingMode::Single)
+                .await?;
+            let request = self.collect_parts(part_count).await?;
+            self.seal_parts(part_count).await?;
+            Ok(request)
+        };
+        let is_refusal = |error: &Error| error.kind == ErrorKind::InvalidInput;
+        let mut result = seal.await;
+        if result.as_ref().is_err_and(is_refusal)
+            && self.resolve_seals(part_count..=part_count).await?
+        {
+            result = self.collect_parts(part_count).await;
+        }
+        if let Some(error) = result.as_ref().err().filter(|it| is_refusal(it)) {
+            self.check_concurrent_commit(part_count, error).await?;
+        }
+        result
+    }
+
     async fn collect_parts(&self, part_count: u32) -> Result<CommitRequest> {
-        // A commit that is refused here writes no seal, and so refuses no part.
-        self.check_excluded_parts(part_count, ListingMode::Single)
-            .await?;
         let reads = stream::iter(0..part_count).map(|part_index| async move {
             let record = self
                 .read_record::<PartRecord>(&self.get_part_path(part_index))
@@ -503,13 +516,13 @@ impl WriteTransaction<'_> {
         })
     }
 
-    async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+    pub(crate) async fn read_record<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
         let record = self.writer.store.read_record(path).await?;
         Ok(record.map(|record| record.value))
     }
 
     /// Creates the record at `path` unless it exists, and returns the value that it then holds.
-    async fn propose_record<T: Serialize + DeserializeOwned>(
+    pub(crate) async fn propose_record<T: Serialize + DeserializeOwned>(
         &self,
         path: &str,
         value: T,

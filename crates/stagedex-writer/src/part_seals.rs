@@ -2,8 +2,14 @@
 //!
 //! A commit writes a seal and then lists the parts. A part writes its record and then lists the
 //! seals. So if a commit excludes a part, at least one of the two sees the other.
+//!
+//! The attempt that wrote a seal may end at any step. So a create-if-absent record decides whether the
+//! seal is accepted: the attempt proposes that if it lists no excluded part, and a later request may
+//! propose the opposite. Only an accepted seal permits a commit, and it is never cancelled.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use stagedex_core::{Error, Result};
 
@@ -15,6 +21,10 @@ pub(crate) const PART_DIRECTORY_NAME: &str = "parts";
 const SEAL_DIRECTORY_NAME: &str = "seals";
 /// An object with a seal's name and this suffix cancels it, also if a delayed write restores the seal.
 const CANCELLATION_SUFFIX: &str = "-cancelled";
+/// The record with a seal's name holds whether that is accepted.
+const DECISION_DIRECTORY_NAME: &str = "decisions";
+/// The node that wrote an undecided seal of this age has probably ended. Only liveness depends on it.
+const ABANDONED_SEAL_AGE: Duration = Duration::from_mins(1);
 
 #[derive(Clone, Copy)]
 pub(crate) enum ListingMode {
@@ -59,6 +69,44 @@ impl WriteTransaction<'_> {
             !path.ends_with(CANCELLATION_SUFFIX) && !cancelled_paths.contains(path)
         });
         Ok(objects)
+    }
+
+    fn get_decision_path(&self, seal_path: &str) -> String {
+        let name = seal_path.rsplit('/').next().unwrap_or(seal_path);
+        format!("{}/{name}", self.get_file_path(DECISION_DIRECTORY_NAME))
+    }
+
+    /// Returns whether the seal at `path` is accepted, and cancels it otherwise.
+    async fn decide_seal(&self, path: &str, proposal: bool) -> Result<bool> {
+        let decision_path = self.get_decision_path(path);
+        let is_accepted = self.propose_record(&decision_path, proposal).await?;
+        if !is_accepted {
+            let store = &self.writer.store;
+            store
+                .put_record(&format!("{path}{CANCELLATION_SUFFIX}"), &())
+                .await?;
+            store.delete(&[path]).await?;
+        }
+        Ok(is_accepted)
+    }
+
+    /// Cancels the abandoned seals of `part_counts`, and returns whether one of the others is accepted.
+    pub async fn resolve_seals(&self, part_counts: RangeInclusive<u32>) -> Result<bool> {
+        let store = &self.writer.store;
+        let mut seals = self.list_active_seals(ListingMode::Confirmed).await?;
+        seals.retain(|(part_count, _)| part_counts.contains(part_count));
+        for (_, path) in seals {
+            let (seal, now) = (
+                store.get_object_info(&path).await?,
+                store.get_store_time(&path).await?,
+            );
+            let is_abandoned = seal.is_some_and(|it| it.modified_time + ABANDONED_SEAL_AGE < now);
+            let decision: Option<bool> = self.read_record(&self.get_decision_path(&path)).await?;
+            if (decision.is_some() || is_abandoned) && self.decide_seal(&path, false).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails if another attempt to commit `part_count` parts may still take effect. It may have listed
@@ -115,8 +163,23 @@ impl WriteTransaction<'_> {
         }
     }
 
-    /// Ensures that no part from `part_count` on has been acknowledged, or ever is.
+    /// Ensures that no part from `part_count` on has been acknowledged, or ever is. The seal is decided
+    /// even if this future is dropped.
     pub async fn seal_parts(&self, part_count: u32) -> Result<()> {
+        let (writer, table, open) = (
+            self.writer.clone(),
+            self.table.to_owned(),
+            self.open.clone(),
+        );
+        let task = tokio::spawn(async move {
+            WriteTransaction::new(&writer, &table, open)
+                .write_seal(part_count)
+                .await
+        });
+        task.await.map_err(Error::internal)?
+    }
+
+    async fn write_seal(&self, part_count: u32) -> Result<()> {
         let store = &self.writer.store;
         let nonce = store.environment().generate_random();
         let directory = self.get_file_path(SEAL_DIRECTORY_NAME);
@@ -125,11 +188,13 @@ impl WriteTransaction<'_> {
         let result = self
             .check_excluded_parts(part_count, ListingMode::Confirmed)
             .await;
-        if result.is_err() {
-            let cancellation_path = format!("{path}{CANCELLATION_SUFFIX}");
-            store.put_record(&cancellation_path, &()).await?;
-            store.delete(&[path]).await?;
+        if !self.decide_seal(&path, result.is_ok()).await? {
+            result?;
+            return Err(Error::unavailable(format!(
+                "a concurrent request of transaction {} has cancelled this commit; repeat it",
+                self.id()
+            )));
         }
-        result
+        Ok(())
     }
 }

@@ -109,13 +109,13 @@ impl WriteTransaction<'_> {
             if let Edit::Delete(filter) = edit {
                 request.details.delete_filters.push(filter.into());
             }
-            let latest = match attempts.send_commit(request, &manifest).await? {
+            let (latest, is_stale) = match attempts.send_commit(request, &manifest).await? {
                 CommitResponse::Closed(outcome) => return Ok(outcome),
                 CommitResponse::Stale { latest } => {
                     self.record_stale_commit();
-                    latest
+                    (latest, true)
                 }
-                CommitResponse::StaleSegments { latest } => latest,
+                CommitResponse::StaleSegments { latest } => (latest, false),
             };
             attempts.check_deadline()?;
             let latest = self
@@ -123,6 +123,9 @@ impl WriteTransaction<'_> {
                 .loader
                 .load_manifest(self.table, &latest)
                 .await?;
+            if is_stale {
+                self.regrouping.check_schema(&latest.schema)?;
+            }
             let is_incremental = latest.restore_version <= manifest.version.number
                 && latest.schema == manifest.schema
                 && !self.should_restart_update(&mut effect, &latest).await?;

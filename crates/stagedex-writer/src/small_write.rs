@@ -3,13 +3,17 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, Schema, codec};
 use stagedex_rows::PartitionTypes;
-use stagedex_table::{Committed, GroupedWrite};
+use stagedex_table::{Committed, Fingerprint, GroupedWrite};
 
 /// A larger body commits alone, so that a bulk load uses all nodes that receive it.
 pub const MAX_GROUPED_BODY_BYTES: u64 = 2 << 20;
 pub(crate) const MAX_GROUPED_FILTER_BYTES: usize = 64 << 10;
+
+pub(crate) fn compute_schema_fingerprint(schema: &Schema) -> Fingerprint {
+    Fingerprint::compute(&codec::encode(schema))
+}
 
 /// An append, an upsert, an update or a delete. It may be delivered several times.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,8 +52,10 @@ pub enum GroupOutcome {
     /// error is the response to the write.
     Failed(Error),
     /// The sender must commit the write in a transaction of its own, under the same idempotency key.
-    /// The write is large, changes the schema or fails; that transaction then reports the cause.
+    /// The write is large or fails; that transaction then reports the cause.
     Declined,
+    /// Like `Declined`, but only while the table has the schema with this fingerprint.
+    ChangesSchema(Fingerprint),
 }
 
 impl From<Result<Committed>> for GroupOutcome {

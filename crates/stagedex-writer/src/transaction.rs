@@ -8,15 +8,18 @@ use parking_lot::Mutex;
 use stagedex_core::{Error, ErrorKind, FileRef, Result, Schema};
 use stagedex_storage::EncodedFile;
 use stagedex_table::{
-    Manifest, ManifestLoader, OpenRequest, OpenTransaction, Rejection, TableLayout,
-    TransactionClient, TransactionId, TransactionStatus,
+    Manifest, ManifestLoader, OpenRequest, OpenTransaction, Operation, Rejection, Settings,
+    TableLayout, TransactionClient, TransactionId, TransactionStatus,
 };
+use tokio::time::Instant;
 
 use crate::Writer;
+use crate::commit::Regrouping;
 use crate::limits::WriteLimits;
 
 /// A write of at most this size hands its files to the query nodes.
 const MAX_ATTACHED_BYTES: u64 = 4 << 20;
+const ABORT_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Uploads {
@@ -43,9 +46,7 @@ pub(crate) struct WriteTransaction<'a> {
     pub open: OpenTransaction,
     pub uploads: Mutex<Uploads>,
     pub rebase_timer: Mutex<RebaseTimer>,
-    /// Whether it ends with [`crate::commit::create_regrouping_error`], instead of sending its first
-    /// commit, if its table has become contended.
-    pub prefers_group: bool,
+    pub regrouping: Regrouping,
 }
 
 impl<'a> WriteTransaction<'a> {
@@ -57,7 +58,7 @@ impl<'a> WriteTransaction<'a> {
             open,
             uploads: Mutex::default(),
             rebase_timer: Mutex::default(),
-            prefers_group: false,
+            regrouping: Regrouping::Never,
         }
     }
 
@@ -172,6 +173,19 @@ impl Writer {
         task.await.map_err(Error::internal)?
     }
 
+    /// Aborts, in the background, the transaction of a group that a swap with an unknown outcome may
+    /// have opened with `request_id`. Opening it again also fences that swap.
+    pub(crate) fn abort_unconfirmed_group(&self, table: &str, request_id: u64) {
+        let (client, table) = (self.client.clone(), table.to_owned());
+        tokio::spawn(async move {
+            let request = OpenRequest::new(Operation::Write, None);
+            let open = || client.open_with_id(&table, request_id, request.clone());
+            if let Ok(status) = retry_in_background(open).await {
+                drop(guard_status(client, table, status));
+            }
+        });
+    }
+
     /// Like [`Self::open_transaction`], for [`TransactionClient::open_uncontended`].
     pub(crate) async fn open_uncontended(
         &self,
@@ -184,6 +198,24 @@ impl Writer {
             Ok(status.map(|status| guard_status(client, table, status)))
         });
         task.await.map_err(Error::internal)?
+    }
+}
+
+/// An open transaction holds all later versions, so a step of an abort that no request awaits is repeated
+/// until the default orphan timeout, also after errors of the store that are not retryable.
+async fn retry_in_background<T, F: Future<Output = Result<T>>>(send: impl Fn() -> F) -> Result<T> {
+    use ErrorKind::{Conflict, Expired, NotFound};
+    let deadline = Instant::now() + Settings::default().orphan_timeout;
+    loop {
+        match send().await {
+            Err(error)
+                if !matches!(error.kind, Conflict | Expired | NotFound)
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(ABORT_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
     }
 }
 
@@ -211,16 +243,17 @@ impl AbortOnDrop {
         self.0 = None;
     }
 
-    /// Closes the transaction without a commit. If that fails, the orphan timeout does it.
+    /// Closes the transaction without a commit. If that fails, it is repeated in the background.
     /// `cause` is stored, so it must not be an error's message, which may quote a row.
-    pub fn abort(&self, cause: &'static str) -> impl Future<Output = ()> + Send + use<> {
-        let target = self.0.clone();
-        async move {
+    pub async fn abort(self, cause: &'static str) {
+        if let Some((client, table, id)) = &self.0 {
             let rejection = Rejection::Aborted(cause.into());
-            if let Some((client, table, id)) = target
-                && let Err(error) = client.abort(&table, id, rejection, Bytes::new()).await
+            if client
+                .abort(table, *id, rejection, Bytes::new())
+                .await
+                .is_ok()
             {
-                tracing::warn!(table, transaction = %id, %error, "abort failed");
+                self.disarm();
             }
         }
     }
@@ -229,8 +262,17 @@ impl AbortOnDrop {
 impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         // Without a runtime the process is exiting.
-        if let (Some(_), Ok(runtime)) = (&self.0, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(self.abort("its request did not complete"));
-        }
+        let (Some((client, table, id)), Ok(runtime)) =
+            (self.0.take(), tokio::runtime::Handle::try_current())
+        else {
+            return;
+        };
+        runtime.spawn(async move {
+            let rejection = Rejection::Aborted("its request did not complete".into());
+            let abort = || client.abort(&table, id, rejection.clone(), Bytes::new());
+            if let Err(error) = retry_in_background(abort).await {
+                tracing::warn!(table, transaction = %id, %error, "abort failed");
+            }
+        });
     }
 }

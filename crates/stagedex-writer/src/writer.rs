@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 
 use crate::RowBody;
 use crate::block_cache::{BlockCache, CachedFiles};
-use crate::commit::create_regrouping_error;
+use crate::commit::{Regrouping, create_regrouping_error};
 use crate::edit_queues::EditQueues;
 use crate::forwarding::{Forwarder, PendingCopies};
 use crate::key_cache::KeyCache;
@@ -328,18 +328,24 @@ impl Writer {
         content: Option<WriteContent>,
         idempotency_key: Option<&str>,
     ) -> Result<WriteResult> {
-        let mut copies = PendingCopies::default();
+        let copies = PendingCopies::default();
         let Some((forwarder, content)) = self.forwarder.as_ref().zip(content) else {
-            return self
-                .commit_alone(table, change, idempotency_key, &mut copies)
-                .await;
+            let commit =
+                self.commit_alone(table, change, idempotency_key, &copies, Regrouping::Never);
+            return commit.await.map(Into::into);
         };
         let (operation, fingerprint) = change.identify_request();
         if !forwarder.is_contended(table) {
             let request = OpenRequest::new(operation, idempotency_key);
             match self.open_uncontended(table, request).await? {
                 Ok(status) => {
-                    let run = self.run_transaction(table, change, idempotency_key, status, true);
+                    let run = self.run_transaction(
+                        table,
+                        change,
+                        idempotency_key,
+                        status,
+                        Regrouping::IfContended,
+                    );
                     match Box::pin(run).await {
                         Err(error) if error == create_regrouping_error() => {}
                         result => return result.map(Into::into),
@@ -365,15 +371,10 @@ impl Writer {
             },
             content,
         };
-        let result = match forwarder.forward_write(write, &mut copies).await {
-            Ok(Some(committed)) => Ok(committed.into()),
-            Ok(None) => {
-                self.commit_alone(table, change, Some(&key), &mut copies)
-                    .await
-            }
-            Err(error) => Err(error),
-        };
-        result.map_err(|error| copies.qualify_error(error))
+        let commit_alone =
+            |regrouping| self.commit_alone(table, change, Some(&key), &copies, regrouping);
+        let result = forwarder.commit_write(&write, &copies, commit_alone).await;
+        Ok(result.map_err(|error| copies.qualify_error(error))?.into())
     }
 
     async fn commit_alone(
@@ -381,8 +382,9 @@ impl Writer {
         table: &str,
         change: &RowChange<'_>,
         idempotency_key: Option<&str>,
-        copies: &mut PendingCopies,
-    ) -> Result<WriteResult> {
+        copies: &PendingCopies,
+        regrouping: Regrouping,
+    ) -> Result<Committed> {
         let _permit = match change {
             RowChange::Append(_) => None,
             _ => Some(self.edit_queues.acquire_permit(table).await?),
@@ -390,8 +392,8 @@ impl Writer {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
         copies.record_fence();
-        let run = self.run_transaction(table, change, idempotency_key, status, false);
-        Ok(Box::pin(run).await?.into())
+        let run = self.run_transaction(table, change, idempotency_key, status, regrouping);
+        Box::pin(run).await
     }
 
     async fn change_rows(
@@ -402,19 +404,18 @@ impl Writer {
     ) -> Result<Committed> {
         let request = OpenRequest::new(change.identify_request().0, idempotency_key);
         let status = self.open_transaction(table, request).await?;
-        self.run_transaction(table, change, idempotency_key, status, false)
+        self.run_transaction(table, change, idempotency_key, status, Regrouping::Never)
             .await
     }
 
     /// `first_status` is the response to the request that opened the transaction of `change`.
-    /// See [`WriteTransaction::prefers_group`].
     async fn run_transaction(
         &self,
         table: &str,
         change: &RowChange<'_>,
         idempotency_key: Option<&str>,
         first_status: GuardedStatus,
-        prefers_group: bool,
+        regrouping: Regrouping,
     ) -> Result<Committed> {
         let (operation, fingerprint) = change.identify_request();
         let (mut first_status, mut is_first_attempt) = (Some(first_status), true);
@@ -433,7 +434,7 @@ impl Writer {
                 }
             };
             let transaction = WriteTransaction {
-                prefers_group,
+                regrouping,
                 ..WriteTransaction::new(self, table, open)
             };
             let outcome = match transaction.run_change(change, fingerprint, guard).await {
@@ -500,6 +501,9 @@ impl WriteTransaction<'_> {
         guard: AbortOnDrop,
     ) -> Result<Outcome> {
         let result = self.keep_alive_during(async {
+            if let Some(schema) = &self.open.schema {
+                self.regrouping.check_schema(schema)?;
+            }
             match change {
                 RowChange::Append(input) => self.commit_input(input, fingerprint).await,
                 RowChange::Metadata(_, change) => self.commit_metadata(change, fingerprint).await,
@@ -517,12 +521,11 @@ impl WriteTransaction<'_> {
         });
         let result = self.explain_damage(result.await).await;
         match &result {
-            Ok(_) => {}
+            Ok(_) => guard.disarm(),
             // The leader may be unreachable, and the caller should not wait for it twice.
-            Err(error) if error.is_retryable() => return result,
+            Err(error) if error.is_retryable() => {}
             Err(_) => guard.abort("its request failed").await,
         }
-        guard.disarm();
         result
     }
 

@@ -1,12 +1,11 @@
 """Open bugs that keep deleted rows or unused files in the store."""
 
 import io
-import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from harness import IMPORT_PREFIX, create_products, encode_parquet, list_paths
-from stagedex import ScalarIndex, VectorIndex
+from harness import IMPORT_PREFIX, encode_parquet, list_paths
+from stagedex import ScalarIndex
 
 from . import mark_known_issue
 
@@ -52,16 +51,3 @@ def test_restore_of_the_indexes_after_a_purge_does_not_keep_the_erased_value(tes
     table.restore(purge_version - 1, indexes_only=True)
     paths = list_paths(table, "index")
     assert [path for path in paths if ERASED_EMAIL.encode() in testbed.read_object(path)] == []
-
-
-@mark_known_issue("H110: the first cleanup pass after a staged build still holds its files")
-def test_cleanup_deletes_the_intermediate_files_of_a_published_build(testbed):
-    coordinator = testbed.start_coordinator("--cleanup-interval=1h")
-    testbed.start_worker()
-    table = coordinator.create_table(create_products(0, 60_000, 32))
-    job = table.create_index(VectorIndex("embedding"), publish="manual", task_row_count=10_000)
-    job.wait()
-    job.publish()
-    time.sleep(2)
-    coordinator.send_post("/v1/cleanup", {"dry_run": False}, timeout=300).require_success()
-    assert [key for key in testbed.list_objects("data/tables") if "intermediate" in key] == []

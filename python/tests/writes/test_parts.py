@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 
 import pytest
 import urllib3
@@ -152,3 +153,51 @@ def test_commit_of_a_part_that_lacks_an_object_releases_the_key(testbed, suffix)
     assert node.send_post(f"{path}/commit", {"part_count": 1}).status == 409
     node.send_post(f"{upload_part()}/commit", {"part_count": 1}).require_success()
     assert table.describe()["row_count"] == 1
+
+
+@pytest.mark.parametrize("ending", ["disconnect", "crash"])
+def test_commit_that_ends_after_its_seal_leaves_no_part_undecided(testbed, race, ending):
+    uploader, committer, path = race
+
+    def list_keys(path_part):
+        return [key for key in testbed.list_objects(f"data/tables/{TABLE}") if path_part in key]
+
+    def make_seal_old(request):
+        reply = request.forward()
+        reply.headers["last-modified"] = "Mon, 01 Jan 2001 00:00:00 GMT"
+        return reply
+
+    with committer.store_proxy.hold_first_response("PUT", "/seals/") as has_sealed:
+        with uploader.store_proxy.hold_first_response("PUT", ".parquet") as has_arrived:
+            part = testbed.start_thread(uploader.send_post, f"{path}/parts/1", [{"id": 1}])
+            wait_for("the upload", has_arrived.is_set)
+            connection = committer.start_post(f"{path}/commit", {"part_count": 1}).thing
+            wait_for("the seal", has_sealed.is_set)
+        wait_for("the record of part 1", lambda: list_keys("/parts/1"))
+        if ending == "crash":
+            committer.stop()
+            uploader.store_proxy.intercept_requests("HEAD", "/seals/", make_seal_old)
+        connection.close()
+        time.sleep(1)
+    part.result()
+    assert uploader.send_post(f"{path}/commit", {"part_count": 1}).status == 400
+    uploader.send_post(f"{path}/parts/1", [{"id": 1}]).require_success()
+    uploader.send_post(f"{path}/commit", {"part_count": 2}).require_success()
+    assert query_keys(uploader) == [0, 1]
+
+
+def test_repeat_completes_a_commit_whose_node_ended_after_its_seal_was_accepted(testbed, race):
+    uploader, committer, path = race
+    with (
+        committer.store_proxy.hold_first_response("PUT", "/decisions/") as has_decided,
+        uploader.store_proxy.hold_first_response("PUT", ".parquet") as has_arrived,
+    ):
+        part = testbed.start_thread(uploader.send_post, f"{path}/parts/1", [{"id": 1}])
+        wait_for("the upload", has_arrived.is_set)
+        with committer.start_post(f"{path}/commit", {"part_count": 1}):
+            wait_for("the decision", has_decided.is_set)
+            committer.stop()
+    assert part.result().status == 503
+    uploader.send_post(f"{path}/commit", {"part_count": 1}).require_success()
+    assert uploader.send_post(f"{path}/parts/1", [{"id": 1}]).status == 409
+    assert query_keys(uploader) == [0]

@@ -1,37 +1,51 @@
 //! Evaluates, uploads and commits one group, again until no other row change comes first.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, ErrorKind, Result};
 use stagedex_rows::{Omissions, PartialRows};
 use stagedex_table::{
     Change, CommitRequest, CommitResponse, GroupResponse, Leader, Manifest, NewRows,
-    OpenTransaction, RowUpdate, TableCommand, TableRequest, TableResponse, WriteDetails,
+    OpenTransaction, Rejection, RowUpdate, TableCommand, TableRequest, TableResponse, WriteDetails,
 };
 
-use super::decoding::{Action, measure_batch};
+use super::decoding::{Action, DecodedWrite, measure_batch};
 use super::evaluation::{GroupEffect, evaluate_writes};
+use super::isolation::find_failing_writes;
 use super::lookup_merges::LookupMerges;
 use super::member::Group;
 use super::stored_rows::StoredRows;
 use crate::deletion_files::MatchedRows;
-use crate::run_blocking;
 use crate::slots::SMALL_INPUT_BYTES;
 use crate::small_write::GroupOutcome;
 use crate::transaction::WriteTransaction;
+use crate::{Writer, run_blocking};
 
 /// Sends `command` to the leader of the owner's own term, whose successor fences it.
 pub(super) async fn send_group_command(
+    writer: &Writer,
     leader: &Leader,
     table: &str,
     command: TableCommand,
 ) -> Result<GroupResponse> {
-    let table = table.into();
-    match leader
-        .handle_request(TableRequest { table, command })
-        .await?
-    {
+    let opening_id = match command {
+        TableCommand::OpenGroup { request_id, .. } => Some(request_id),
+        TableCommand::CommitGroup {
+            next_request_id, ..
+        } => next_request_id,
+        _ => None,
+    };
+    let request = TableRequest {
+        table: table.into(),
+        command,
+    };
+    let response = leader.handle_request(request).await;
+    if let Some(request_id) = opening_id.filter(|_| response.is_err()) {
+        writer.abort_unconfirmed_group(table, request_id);
+    }
+    match response? {
         TableResponse::Group(response) => Ok(*response),
         response => Err(Error::internal(format!("unexpected {response:?}"))),
     }
@@ -43,6 +57,23 @@ pub(super) enum GroupEnd {
     Closed(Option<OpenTransaction>),
     /// No member is left, and the transaction is still open.
     Empty,
+}
+
+/// The steps of a group in which one write can cause an error.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Evaluation,
+    Upload,
+}
+
+async fn evaluate_on_manifest(
+    transaction: &WriteTransaction<'_>,
+    manifest: &Arc<Manifest>,
+    writes: Vec<Arc<DecodedWrite>>,
+) -> Result<GroupEffect> {
+    let stored = StoredRows::read_rows(transaction, manifest, writes.clone()).await?;
+    let schema = manifest.schema.clone();
+    run_blocking(move || evaluate_writes(&schema, &writes, &stored)).await
 }
 
 pub(super) struct GroupCommit<'a> {
@@ -84,7 +115,14 @@ impl<'a> GroupCommit<'a> {
         let mut attempts = self.transaction.start_commit();
         loop {
             let start_time = environment.now();
-            let mut effect = self.evaluate_group(group, &manifest).await?;
+            let mut effect = match self.evaluate_group(group, &manifest).await {
+                Ok(effect) => effect,
+                Err(error) => {
+                    self.shrink_group(group, &manifest, Step::Evaluation, error)
+                        .await?;
+                    continue;
+                }
+            };
             if group.members.is_empty() {
                 return Ok(GroupEnd::Empty);
             }
@@ -95,7 +133,14 @@ impl<'a> GroupCommit<'a> {
                 delete_filters: filters.collect(),
                 unraised_columns: std::mem::take(&mut effect.unraised_columns),
             };
-            let change = self.create_change(group, effect, &manifest).await?;
+            let change = match self.create_change(group, effect, &manifest).await {
+                Ok(change) => change,
+                Err(error) => {
+                    self.shrink_group(group, &manifest, Step::Upload, error)
+                        .await?;
+                    continue;
+                }
+            };
             let upload_time = environment.now();
             let mut request = CommitRequest {
                 writes: group.list_identities(),
@@ -110,7 +155,7 @@ impl<'a> GroupCommit<'a> {
                 request,
                 next_request_id,
             };
-            let response = send_group_command(leader, table, command).await?;
+            let response = send_group_command(writer, leader, table, command).await?;
             tracing::debug!(
                 table,
                 write_count = group.members.len(),
@@ -128,6 +173,15 @@ impl<'a> GroupCommit<'a> {
             attempts.record_response(&commit);
             match commit {
                 CommitResponse::Closed(outcome) => {
+                    let latest = leader.find_cached_state(table).and_then(|it| it.manifest);
+                    // The next group may succeed. After any other rejection, each write reports it.
+                    if let Err(rejection) = &outcome.result
+                        && (matches!(rejection, Rejection::Aborted(_))
+                            || latest.is_some_and(|it| it.schema != manifest.schema))
+                    {
+                        let error = Error::unavailable(rejection.to_error());
+                        group.remove_members(|_, _| Some(GroupOutcome::Failed(error.clone())));
+                    }
                     group.remove_members(|_, member| {
                         let outcome = outcome.resolve_key(member.identity.key_hash)?;
                         Some(outcome.to_result().into())
@@ -142,23 +196,78 @@ impl<'a> GroupCommit<'a> {
         }
     }
 
+    /// Removes at least one member after `error` in `step`, or else returns that. It declines those that
+    /// fail alone. If they fail only together, it defers half of them.
+    async fn shrink_group(
+        &self,
+        group: &mut Group,
+        manifest: &Arc<Manifest>,
+        step: Step,
+        error: Error,
+    ) -> Result<()> {
+        if error.is_retryable() || group.members.len() <= 1 {
+            return Err(error);
+        }
+        if error.kind != ErrorKind::TooLarge {
+            let writes = group.list_writes();
+            let probe =
+                |range: Range<usize>| self.probe_writes(writes[range].to_vec(), manifest, step);
+            let indexes = find_failing_writes(writes.len(), probe).await?;
+            let (table, write_count) = (self.transaction.table, indexes.len());
+            tracing::warn!(table, kind = ?error.kind, write_count, "writes of a group failed");
+            if write_count > 0 {
+                group.remove_members(|index, _| {
+                    indexes.contains(&index).then_some(GroupOutcome::Declined)
+                });
+                return Ok(());
+            }
+        }
+        group.defer_half();
+        Ok(())
+    }
+
+    /// Runs the steps up to `last_step` for a group of `writes`. No commit refers to the files.
+    async fn probe_writes(
+        &self,
+        writes: Vec<Arc<DecodedWrite>>,
+        manifest: &Arc<Manifest>,
+        last_step: Step,
+    ) -> Result<()> {
+        let WriteTransaction {
+            writer,
+            table,
+            open,
+            ..
+        } = self.transaction;
+        let transaction = WriteTransaction::new(writer, table, open.clone());
+        let effect = evaluate_on_manifest(&transaction, manifest, writes).await?;
+        if last_step == Step::Upload {
+            let mut matches = MatchedRows::default();
+            matches.add_rows(effect.deleted_rows);
+            let mut commit = GroupCommit::new(&transaction, self.lookup_merges);
+            futures::try_join!(
+                commit.upload_rows(effect.new_rows, manifest),
+                transaction.unite_deletions(manifest, &mut matches)
+            )?;
+        }
+        Ok(())
+    }
+
     /// Leaves only the members that take effect after `manifest`.
     async fn evaluate_group(
         &self,
         group: &mut Group,
         manifest: &Arc<Manifest>,
     ) -> Result<GroupEffect> {
-        let schema = manifest.schema.clone();
         group.remove_members(|_, member| {
-            (member.write.schema != schema).then(|| {
+            (member.write.schema != manifest.schema).then(|| {
                 GroupOutcome::Failed(Error::unavailable(
                     "the schema changed while the write was queued",
                 ))
             })
         });
-        let writes = group.list_writes();
-        let stored = StoredRows::read_rows(self.transaction, manifest, writes.clone()).await?;
-        let mut effect = run_blocking(move || evaluate_writes(&schema, &writes, &stored)).await?;
+        let mut effect =
+            evaluate_on_manifest(self.transaction, manifest, group.list_writes()).await?;
         group.apply_decisions(std::mem::take(&mut effect.decisions));
         Ok(effect)
     }

@@ -17,7 +17,7 @@ use crate::omitted_values::OmittedValues;
 use crate::order_column::{OrderColumn, extract_order_values};
 use crate::row_merge::check_repeat;
 use crate::row_search::{count_column_bytes, list_searched_keys, parse_filter};
-use crate::small_write::{SmallWrite, WriteContent};
+use crate::small_write::{GroupOutcome, SmallWrite, WriteContent, compute_schema_fingerprint};
 
 /// The limit on the decoded rows of one write, and on the stored values that it reads.
 pub(super) const MAX_WRITE_BYTES: u64 = 4 << 20;
@@ -73,12 +73,25 @@ pub(super) fn check_write_size(row_count: usize, size_bytes: u64) -> Result<()> 
     Ok(())
 }
 
-/// Fails if `write` cannot join a group that commits after `manifest`. It blocks.
-pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<DecodedWrite> {
+/// Returns the reply instead if `write` cannot join a group that commits after `manifest`. It blocks.
+pub(super) fn decode_write(
+    write: &SmallWrite,
+    manifest: &Manifest,
+) -> Result<DecodedWrite, GroupOutcome> {
+    let decoded = decode_content(write, manifest).map_err(|_| GroupOutcome::Declined)?;
+    decoded.ok_or_else(|| GroupOutcome::ChangesSchema(compute_schema_fingerprint(&manifest.schema)))
+}
+
+/// Returns `None` if `write` needs another schema.
+fn decode_content(write: &SmallWrite, manifest: &Manifest) -> Result<Option<DecodedWrite>> {
     let schema = manifest.schema.clone();
-    schema.find_column(&schema.key)?;
     let (action, size_bytes) = match &write.content {
         WriteContent::Filter(text) => match parse_filter(text, manifest)? {
+            (filter, _) if !filter.text_matches().is_empty() => {
+                return Err(Error::invalid_input(
+                    "the filter of a delete calls text_match",
+                ));
+            }
             (_, Some(keys)) => {
                 let size_bytes = size_of_val(&*keys) as u64;
                 (Action::DeleteKeys(keys), size_bytes)
@@ -107,6 +120,12 @@ pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<De
             if write.identity.operation == Operation::Update {
                 input = input.without_partitions();
             }
+            let can_change =
+                schema.columns.is_empty() || schema.columns.iter().any(|it| it.can_widen);
+            if can_change && input.choose_schema(&schema)? != *schema {
+                return Ok(None);
+            }
+            schema.find_column(&schema.key)?;
             decode_rows(
                 &input,
                 write.identity.operation,
@@ -115,8 +134,9 @@ pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<De
             )?
         }
     };
+    schema.find_column(&schema.key)?;
     check_write_size(0, size_bytes)?;
-    Ok(DecodedWrite {
+    Ok(Some(DecodedWrite {
         schema,
         action,
         filter: match &write.content {
@@ -124,7 +144,7 @@ pub(super) fn decode_write(write: &SmallWrite, manifest: &Manifest) -> Result<De
             WriteContent::Rows { .. } => None,
         },
         size_bytes,
-    })
+    }))
 }
 
 fn decode_rows(
@@ -133,11 +153,6 @@ fn decode_rows(
     if_greater: Option<&str>,
     schema: &Schema,
 ) -> Result<(Action, u64)> {
-    if schema.columns.iter().any(|it| it.can_widen) && input.choose_schema(schema)? != *schema {
-        return Err(Error::conflict(
-            "a write of a group cannot change the schema",
-        ));
-    }
     let (rows, omitted_values) = read_rows(input, operation, schema)?;
     let (size_bytes, mut keys) = (measure_batch(&rows), KeyColumnBuilder::default());
     keys.extend_from_array(rows.column(schema.find_column(&schema.key)?.0))?;

@@ -79,6 +79,12 @@ impl Group {
         }
     }
 
+    /// Moves the later half of the members to the next group.
+    pub fn defer_half(&mut self) {
+        let kept_count = self.members.len().div_ceil(2);
+        self.deferred.splice(..0, self.members.drain(kept_count..));
+    }
+
     pub fn remove_excluded(&mut self, mut excluded: ExcludedWrites) {
         self.remove_members(|index, _| Some(excluded.remove(&index)?.into()));
     }

@@ -6,6 +6,7 @@
 mod commit;
 mod decoding;
 mod evaluation;
+mod isolation;
 mod linger;
 mod lookup_merges;
 mod member;

@@ -111,12 +111,13 @@ impl OwnerState {
         let body_memory = self.reserve_memory(body_bytes)?;
         let decoder_slots = &self.writer.choose_limits().decoder_slots;
         let slot = decoder_slots.acquire_slot(body_bytes, 1).await;
-        let decode = slot.run_work(move || Ok(decode_write(&write, &manifest).ok()));
+        let decode = slot.run_work(move || Ok(decode_write(&write, &manifest)));
         let write = decode.await?;
         // The group needs a slot too.
         drop(slot);
-        let Some(write) = write else {
-            return Ok(GroupOutcome::Declined);
+        let write = match write {
+            Ok(write) => write,
+            Err(outcome) => return Ok(outcome),
         };
         let (sender, receiver) = oneshot::channel();
         let row_bytes = match write.action {
@@ -172,7 +173,7 @@ impl OwnerState {
                 Err(error) if error.is_retryable() => {
                     GroupOutcome::Failed(Error::unavailable(error))
                 }
-                // The cause, such as a damaged file, may concern only some of the writes.
+                // The cause concerns all remaining writes, and each reports it.
                 Err(error) => {
                     tracing::warn!(table, kind = ?error.kind, "a write group failed");
                     GroupOutcome::Declined
@@ -263,7 +264,7 @@ impl OwnerState {
                 request_id: environment.generate_random(),
                 writes: group.list_identities(),
             };
-            let response = send_group_command(&self.leader, table, command).await?;
+            let response = send_group_command(&self.writer, &self.leader, table, command).await?;
             group.remove_excluded(response.excluded);
             open = response.open;
             opening = Some(environment.now() - start_time);
@@ -283,15 +284,16 @@ impl OwnerState {
             &self.leader,
             has_next_group,
         );
-        let result = match transaction.keep_alive_during(commit).await {
-            Ok(GroupEnd::Closed(next)) => Ok(next),
-            Err(error) if error.is_retryable() => return Err(error),
+        match transaction.keep_alive_during(commit).await {
+            Ok(GroupEnd::Closed(next)) => {
+                guard.disarm();
+                Ok(next)
+            }
+            Err(error) if error.is_retryable() => Err(error),
             result => {
                 guard.abort("no write of its group could commit").await;
                 result.map(|_| None)
             }
-        };
-        guard.disarm();
-        result
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
@@ -530,4 +531,108 @@ async fn write_that_began_alone_joins_a_group_once_its_table_is_contended() {
     let mut outcomes = head.recent_outcomes.iter();
     let alone = outcomes.find(|it| it.transaction.operation == Operation::Upsert);
     assert!(matches!(alone.unwrap().result, Err(Rejection::Aborted(_))));
+}
+
+async fn count_transactions(cluster: &Cluster) -> u64 {
+    let state = cluster.leader.fence_table(TABLE).await.unwrap();
+    state.head.next_transaction_number
+}
+
+/// Returns the number of versions that `results`, which all succeed, have committed.
+fn count_versions(results: Vec<Result<WriteResult>>) -> usize {
+    std::collections::BTreeSet::from_iter(results.into_iter().map(|it| it.unwrap().version)).len()
+}
+
+/// Sends `writes` at once, while another transaction holds a reservation, so that they form few groups.
+async fn send_queued<F: Future>(
+    cluster: &Cluster,
+    writes: impl Iterator<Item = F>,
+) -> Vec<F::Output> {
+    let status = (cluster.client).open(TABLE, OpenRequest::new(Operation::AutoIndex, None));
+    let id = TransactionState::from(status.await.unwrap())
+        .transaction()
+        .id;
+    let reserve = cluster
+        .leader
+        .reserve_rows(TABLE, id, Duration::from_secs(1));
+    reserve.await.unwrap();
+    join_all(writes).await
+}
+
+#[tokio::test]
+async fn write_of_a_lost_file_leaves_the_others_in_their_group() {
+    let cluster = create_cluster().await;
+    let writer = &add_owner(&cluster, cluster.create_writer()).await;
+    let manifest = cluster.read_manifest(Strong).await;
+    let path = manifest.find_fragment(0).unwrap().file.path.to_string();
+    cluster.store.delete(&[path]).await.unwrap();
+    let is_lost = |index: &i64| index % 20 == 10;
+    let upsert = |index| {
+        let id = if is_lost(&index) { 2 } else { 10 + index };
+        writer.upsert(TABLE, create_body(json!([[id, index]])), None)
+    };
+    let mut results = Vec::new();
+    for (index, result) in (0..).zip(send_queued(&cluster, (0..200).map(upsert)).await) {
+        match is_lost(&index) {
+            true => assert!(matches!(
+                result.unwrap_err().kind,
+                ErrorKind::DamagedFile { .. }
+            )),
+            false => results.push(result),
+        }
+    }
+    assert!(count_versions(results) < 95);
+    assert_eq!(cluster.read_manifest(Strong).await.count_live_rows(), 193);
+}
+
+#[tokio::test]
+async fn delete_with_text_match_leaves_the_others_in_their_group() {
+    let cluster = Cluster::new().await;
+    let rows = create_body(json!([[0, "old"]]));
+    cluster
+        .create_writer()
+        .append(TABLE, rows, None)
+        .await
+        .unwrap();
+    let writer = &add_owner(&cluster, cluster.create_writer()).await;
+    let send_write = async |id| {
+        if id % 20 == 10 {
+            let delete = writer.delete(TABLE, "text_match(value, 'old')", None);
+            assert_eq!(delete.await.unwrap_err().kind, ErrorKind::InvalidInput);
+            return None;
+        }
+        Some(
+            writer
+                .upsert(TABLE, create_body(json!([[id, "new"]])), None)
+                .await,
+        )
+    };
+    let results = send_queued(&cluster, (0..200).map(send_write)).await;
+    assert!(count_versions(results.into_iter().flatten().collect()) < 95);
+}
+
+#[tokio::test]
+async fn writes_that_need_the_same_schema_open_few_transactions() {
+    for cluster in [Cluster::new().await, create_cluster().await] {
+        let owner = Arc::new(GroupOwner::new(
+            &cluster.create_writer(),
+            cluster.leader.clone(),
+        ));
+        let writers = [
+            add_group_client(&cluster, cluster.create_writer(), owner.clone()).await,
+            add_group_client(&cluster, cluster.create_writer(), owner).await,
+        ];
+        let rows = json!(Vec::from_iter((0..200).map(|id| json!([id, 0.5]))));
+        let upsert =
+            |id: usize| writers[id % 2].upsert(TABLE, create_body(json!([rows[id]])), None);
+        let earlier_count = count_transactions(&cluster).await;
+        count_versions(send_queued(&cluster, (0..200).map(upsert)).await);
+        assert!(count_transactions(&cluster).await - earlier_count < 100);
+        let mut actual = cluster.read_rows(Strong).await;
+        actual
+            .as_array_mut()
+            .unwrap()
+            .sort_by_key(|row| row[0].as_i64());
+        assert_eq!(actual, rows);
+    }
 }
