@@ -210,7 +210,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H6 | A node never becomes ready | Fixed | [1](h6-first-build.md), [2](h6-unreadable-object.md) |
 | H7 | Pins starve under commits | Fixed | [1](h7-pins-starve-under-commits.md) |
 | H8 | A burst of deletes stalls a table | Fixed | [1](h8-burst-of-deletes.md) |
-| H9 | Writes starve | Partly fixed; see H105 | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
+| H9 | Writes starve | Fixed; see H105 | [1](h9-key-lookup-of-many-files.md), [2](h9-rebase-outlasts-reservation.md), [3](h9-upserts-on-gcs.md), [4](../group-commit.md) |
 | H10 | Writes find no working leader | Fixed | [1](h10-former-leader-answers-401.md), [2](h10-leader-with-one-worker.md), [3](h10-stalled-connection-to-the-leader.md) |
 | H11 | Gaps in the failover of queries | Fixed | [1](h11-loss-of-most-nodes.md), [2](h11-node-that-the-store-denies.md), [3](h11-record-deleted-by-partitioned-process.md), [4](h11-unwritable-cache-directory.md) |
 | H12 | One damaged head, manifest or trailer disables intact data | Partly fixed | [1](h12-damaged-latest-manifest.md), [2](h12-damaged-trailer.md), [3](h12-manifest-cached-by-the-leader.md), [4](h12-part-reports-missing-table.md), [5](../table-repair.md) |
@@ -260,17 +260,17 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H68 | A repaired table stays damaged | Fixed | [1](h68-hash-of-an-unconfirmed-chunk.md) |
 | H69 | A shutdown on a slow store leaves the node's record | Fixed | [1](h69-record-left-at-shutdown.md) |
 | H70 | Vector queries with a rare filter time out on a cold node | Fixed | [1](h70-rare-filters-on-a-cold-node.md) |
-| H100 | One write makes its whole group commit alone | Open | |
+| H100 | One write makes its whole group commit alone | Fixed | [1](h100-one-write-stalls-its-group.md) |
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Open | |
 | H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
-| H105 | Writes starve behind pins and each other | Open | |
+| H105 | Writes starve behind pins and each other | Fixed | [1](h105-writes-starve.md) |
 | H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
 | H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |
 | H108 | A nearly full file store blocks a drop | Fixed | [1](h108-full-file-store.md) |
 | H109 | A lasting answer counts as an endless outage | Partly fixed | [1](h109-lasting-answers.md) |
-| H110 | A cancelled step leaves things behind | Open | |
+| H110 | A cancelled step leaves things behind | Fixed | [1](h110-steps-leave-things-behind.md) |
 | H111 | Key lookups are merged inside commits | Partly fixed | [1](h111-key-lookups-inside-commits.md) |
 | H112 | Queries cost time for every row | Partly fixed | [1](h112-tied-text-scores.md), [2](h112-zero-vector.md) |
 | H113 | Writes fail or slow a large `replace` | Fixed | [1](h113-replace-at-full-size.md) |
