@@ -86,7 +86,8 @@ pub trait ImportPlanner: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// Whether the source of `rounds` has a last row for each key. A snapshot of a table has no order.
+    /// Whether the source of `rounds` has a last row for each key. A snapshot of a table has no order,
+    /// nor have objects whose names are ambiguous.
     fn has_row_order(&self, _rounds: &[RoundOutputs]) -> Result<bool> {
         Ok(true)
     }

@@ -101,7 +101,9 @@ impl UpsertingImport {
         let has_repeats = if_greater.is_none() && matches.repeated.count_rows() > 0;
         if has_repeats && !self.0.has_row_order(view)? {
             return Err(Error::invalid_input(
-                "the snapshot repeats a key, and its rows have no order; set if_greater to the column that selects the row to keep",
+                "the source repeats a key, and its rows have no order: it is a snapshot, or its names sort \
+                 differently by the value of their numbers and by their characters; set if_greater to the \
+                 column that selects the row to keep",
             ));
         }
         // Ids ascend with commits, and each round has matched all that preceded it.

@@ -10,6 +10,7 @@ mod fragment;
 mod input;
 mod json_output;
 mod leaves;
+mod name_order;
 mod paths;
 mod stored_dates;
 
@@ -21,9 +22,10 @@ pub use fragment::{
     FragmentMetadata, MAX_ORDINARY_WINDOW_BYTES, RowReader, create_memory_fragment,
 };
 pub use input::{
-    Constant, DecoderDemand, FieldPath, Input, InputFormat, InputPart, InputReader, InputSpool,
-    MappedField, MappedType, Omissions, PartialRows, PartitionTypes, TableView, declare_schema,
-    find_field_values, join_input_path, limit_decoder_memory, parse_column_type,
+    Constant, DecoderDemand, ExampleRow, FieldPath, Input, InputFormat, InputPart, InputReader,
+    InputSpool, MappedField, MappedType, Omissions, PartialRows, PartitionTypes, TableView,
+    declare_schema, find_field_values, join_input_path, limit_decoder_memory, parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json};
+pub use name_order::{create_sort_keys, is_order_unambiguous, sort_by_name};
 pub use stored_dates::{check_stored_dates, list_unchecked_date_columns};

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
-use crate::filter::parse_instant;
+use crate::filter::{convert_to_instant, parse_instant};
 use crate::value::{Domain, Value};
 
 const NANOSECONDS_PER_SECOND: f64 = 1e9;
@@ -19,13 +19,19 @@ enum Unit {
     Decimal(f64),
     /// The seconds of one unit.
     Time(f64),
+    /// Dates that JSON or CSV stored as text.
+    DateText,
 }
 
 impl NumberScale {
     /// Fails unless the column `name` holds numbers, dates or timestamps.
     pub fn new(schema: &Schema, name: &str) -> Result<Self> {
-        let data_type = get_arrow_type(&schema.find_column(name)?.1.column_type)?;
+        let (_, column) = schema.find_column(name)?;
+        let data_type = get_arrow_type(&column.column_type)?;
         Ok(Self(match Domain::from_type(&data_type) {
+            Some(Domain::Text) if column.is_untyped() && column.widening_limits.has_date_text => {
+                Unit::DateText
+            }
             Some(Domain::Float) => Unit::FloatRank,
             Some(Domain::Exact { scale } | Domain::WideExact { scale }) => {
                 Unit::Decimal(10f64.powi(scale.into()))
@@ -48,7 +54,7 @@ impl NumberScale {
     }
 
     pub fn is_time(self) -> bool {
-        matches!(self.0, Unit::Time(_))
+        matches!(self.0, Unit::Time(_) | Unit::DateText)
     }
 
     /// A time becomes its seconds since the Unix epoch.
@@ -68,6 +74,10 @@ impl NumberScale {
             (Unit::FloatRank, _) => f64::NAN,
             (Unit::Decimal(divisor), _) => count_units() / divisor,
             (Unit::Time(seconds), _) => count_units() * seconds,
+            (Unit::DateText, _) => match convert_to_instant(value) {
+                Some(Value::Number(nanoseconds)) => nanoseconds as f64 / NANOSECONDS_PER_SECOND,
+                _ => f64::NAN,
+            },
         }
     }
 }

@@ -63,7 +63,11 @@ enum Curve {
 }
 
 impl Boost {
-    pub fn new(manifest: &Manifest, request: &BoostRequest) -> Result<Self> {
+    pub fn new(
+        manifest: &Manifest,
+        request: &BoostRequest,
+        text_index: Option<&str>,
+    ) -> Result<Self> {
         let weight = request.weight.unwrap_or(1.0);
         if !(0.0..=MAX_WEIGHT).contains(&weight) {
             return Err(Error::invalid_input(format!(
@@ -88,7 +92,7 @@ impl Boost {
             }
             (None, None, None, None, Some(text)) => {
                 let filter = Filter::parse(text, schema)?;
-                let text_matches = plan_text_matches(manifest, &filter)?;
+                let text_matches = plan_text_matches(manifest, &filter, text_index)?;
                 Signal::Filter(filter, text_matches)
             }
             _ => {

@@ -1,7 +1,8 @@
 //! `collapse`: the first row of each value of a column.
 //!
 //! Like [`crate::pages`], it builds one list from a sequence of growing searches, the windows. Each
-//! excludes the values that the list has, so one value with many rows costs at most one window.
+//! excludes the values that the list has, so one value with many rows costs at most one window. A sort
+//! with a vector excludes them only from the matches of the text, since the nearest rows must not change.
 //!
 //! A fused score depends on the ranks of the excluded rows too. Its windows therefore exclude nothing, and
 //! each adds only whole pages, so that a page is chosen from one ranking. If a long window adds no page, few
@@ -90,6 +91,13 @@ impl CollapseWindows {
         {
             let filter = plan.source.filter.get_or_insert_default();
             filter.exclude_values(&self.column, self.listed_values.iter().cloned());
+        } else if plan.collectors.has_order()
+            && plan.source.text.is_some()
+            && !self.listed_values.is_empty()
+        {
+            let mut filter = plan.source.filter.clone().unwrap_or_default();
+            filter.exclude_values(&self.column, self.listed_values.iter().cloned());
+            plan.source.collected_filter = Some(filter);
         }
         Ok(plan)
     }

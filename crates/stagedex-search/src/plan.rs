@@ -33,6 +33,8 @@ pub(crate) struct SourcePlan {
     pub vector: Option<VectorPlan>,
     pub text: Option<TextPlan>,
     pub filter: Option<Filter>,
+    /// `filter` with a further test, for the text's matches in the collectors; see [`crate::collapse`].
+    pub collected_filter: Option<Filter>,
     /// The search for each `text_match` of the filter.
     pub text_matches: Vec<TextPlan>,
     /// The row of [`Filter::exclude_listed_rows`].
@@ -104,7 +106,7 @@ impl Plan {
             .as_deref()
             .map(|vector| planner.plan_vector_search(Some(vector)));
         let create_boost = |(index, boost)| {
-            Boost::new(manifest, boost)
+            Boost::new(manifest, boost, request.text_index.as_deref())
                 .map_err(|error| error.with_context(format!("boosts[{index}]")))
         };
         let boosts = request
@@ -128,7 +130,7 @@ impl Plan {
             (vector.transpose()?, text.transpose()?, filter.transpose()?);
         let text_matches = filter
             .as_ref()
-            .map(|filter| plan_text_matches(manifest, filter));
+            .map(|filter| plan_text_matches(manifest, filter, request.text_index.as_deref()));
         if lookups.key_row.is_some() {
             filter.get_or_insert_default().exclude_listed_rows();
         }
@@ -138,6 +140,7 @@ impl Plan {
                 text,
                 text_matches: text_matches.transpose()?.unwrap_or_default(),
                 filter,
+                collected_filter: None,
                 excluded_row: lookups.key_row,
                 boosts,
                 candidate_count,
@@ -201,7 +204,8 @@ impl Plan {
             };
             (0..manifest.indexes.len()).filter(is_match).collect()
         };
-        let columns = self.source.filter.iter().flat_map(Filter::columns);
+        let filter = (self.source.collected_filter.as_ref()).or(self.source.filter.as_ref());
+        let columns = filter.into_iter().flat_map(Filter::columns);
         columns.map(|name| (name, find_positions(name))).collect()
     }
 }

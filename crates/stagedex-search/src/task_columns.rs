@@ -20,6 +20,7 @@ impl ShardTask {
         let names = projection.columns.iter().chain(highlighted).chain(searched);
         let mut columns = Vec::from_iter(names.map(String::as_str));
         columns.extend(source.filter.iter().flat_map(Filter::columns));
+        columns.extend(source.collected_filter.iter().flat_map(Filter::columns));
         columns.extend(plan.collectors.iterate_columns());
         for boost in &source.boosts {
             match &boost.signal {

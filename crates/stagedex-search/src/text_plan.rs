@@ -105,10 +105,19 @@ impl TextPlan {
     }
 }
 
-/// Returns the search for each of [`Filter::text_matches`].
-pub(crate) fn plan_text_matches(manifest: &Manifest, filter: &Filter) -> Result<Vec<TextPlan>> {
+/// Returns the search for each of [`Filter::text_matches`]. The query's `text_index` decides among a
+/// column's oldest indexes.
+pub(crate) fn plan_text_matches(
+    manifest: &Manifest,
+    filter: &Filter,
+    text_index: Option<&str>,
+) -> Result<Vec<TextPlan>> {
     let plan_call = |call: &TextMatch| {
+        let columns = std::slice::from_ref(&call.column);
+        let oldest = manifest.list_oldest_indexes(|kind| kind.can_search_text(columns, false));
+        let is_oldest = |name: &&str| oldest.iter().any(|index| index.spec.name == *name);
         let request = QueryRequest {
+            text_index: text_index.filter(is_oldest).map(Into::into),
             text: Some(call.text.clone()),
             text_columns: Some(vec![call.column.clone()]),
             operator: Some(TextOperator::And),

@@ -1,11 +1,14 @@
 //! The rows of one request, as they arrive.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use stagedex_core::Result;
-use stagedex_rows::{Input, InputFormat, InputSpool, PartitionTypes};
+use stagedex_core::{Cancellation, Error, Result};
+use stagedex_rows::{ExampleRow, Input, InputFormat, InputSpool, PartitionTypes};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::slots::SMALL_INPUT_BYTES;
 use crate::{Writer, run_blocking};
 
 /// The bytes that are collected before they are handed to a blocking thread.
@@ -18,6 +21,8 @@ pub struct RowBody {
     pub partition_types: PartitionTypes,
     /// The columns of all bodies of an append that this one may omit, for a table without a schema.
     pub column_names: Vec<String>,
+    /// The nested fields of all bodies of an append that this one may omit, for a table without a schema.
+    pub example_row: ExampleRow,
     /// The untyped columns to which another body of the append gives the type `string`.
     pub string_column_names: Vec<String>,
     pub format: InputFormat,
@@ -33,6 +38,7 @@ impl RowBody {
             name: name.into(),
             partition_types: PartitionTypes::default(),
             column_names: Vec::new(),
+            example_row: ExampleRow::default(),
             string_column_names: Vec::new(),
             format,
             if_greater: None,
@@ -41,12 +47,37 @@ impl RowBody {
     }
 }
 
+/// What a request holds for its input. Dropping it ends every read of that input, on any thread.
+pub(crate) struct InputGuard {
+    /// For the memory of the input, unless that is in a file.
+    permits: Vec<OwnedSemaphorePermit>,
+    _liveness: Arc<()>,
+}
+
+impl InputGuard {
+    fn guard_input(input: Input, permits: Vec<OwnedSemaphorePermit>) -> (Input, Self) {
+        let liveness = Arc::new(());
+        let reference = Arc::downgrade(&liveness);
+        let cancellation = Cancellation::new(move || match reference.strong_count() {
+            0 => Err(Error::unavailable("the request has ended")),
+            _ => Ok(()),
+        });
+        (
+            input.with_cancellation(cancellation),
+            Self {
+                permits,
+                _liveness: liveness,
+            },
+        )
+    }
+}
+
 impl Writer {
-    /// Returns the bytes of a small `input`. If it is in a file, this first waits for its `permits`.
+    /// Returns the bytes of a small `input`. If it is in a file, this first waits for its permits.
     pub(crate) async fn load_input(
         &self,
         input: &Input,
-        permits: &mut Vec<OwnedSemaphorePermit>,
+        InputGuard { permits, .. }: &mut InputGuard,
     ) -> Result<Bytes> {
         if !permits.is_empty() {
             return input.read_content();
@@ -63,12 +94,9 @@ impl Writer {
         run_blocking(move || input.read_content()).await
     }
 
-    /// Receives the whole body. This precedes the transaction, so a slow client holds none. Also
-    /// returns the permits for its memory. A body for which there are none goes to a file.
-    pub(crate) async fn receive_input(
-        &self,
-        mut body: RowBody,
-    ) -> Result<(Input, Vec<OwnedSemaphorePermit>)> {
+    /// Receives the whole body. This precedes the transaction, so a slow client holds none. A body
+    /// for which there is no memory goes to a file.
+    pub(crate) async fn receive_input(&self, mut body: RowBody) -> Result<(Input, InputGuard)> {
         let limits = self.choose_limits();
         let mut spool = InputSpool::new(&limits.options.spool_directory);
         let (mut pending, mut pending_bytes, mut permits) = (Vec::new(), 0, Vec::new());
@@ -100,11 +128,19 @@ impl Writer {
                 permits.retain(|_| spool.is_in_memory());
             }
             if is_complete {
-                let input = spool.finish(&body.name, body.format);
-                let input = input
+                let input = (spool.finish(&body.name, body.format))
                     .with_column_names(body.column_names)
-                    .with_string_column_names(body.string_column_names);
-                return Ok((input.with_partition_types(body.partition_types), permits));
+                    .with_example_row(body.example_row)
+                    .with_string_column_names(body.string_column_names)
+                    .with_partition_types(body.partition_types);
+                let (mut input, guard) = InputGuard::guard_input(input, permits);
+                if input.size_bytes() <= SMALL_INPUT_BYTES && input.is_expanding_text() {
+                    let slot = limits.decoder_slots.acquire_slot(0, 1).await;
+                    input = slot
+                        .run_work(|| Ok(input.measure_work(SMALL_INPUT_BYTES)))
+                        .await?;
+                }
+                return Ok((input, guard));
             }
         }
     }

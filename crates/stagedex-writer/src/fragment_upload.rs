@@ -130,7 +130,7 @@ impl WriteTransaction<'_> {
         let slot = self
             .limits
             .decoder_slots
-            .acquire_slot(input.size_bytes(), 1)
+            .acquire_slot(input.work_bytes(), 1)
             .await;
         let input = input.clone();
         slot.run_work(move || inspect(&input)).await
@@ -157,7 +157,7 @@ impl WriteTransaction<'_> {
         let uploads = stream::iter((input_index as usize..).zip(parts)).map(|(position, part)| {
             let encoder = self.create_encoder(schema, &targets, position, key_budget.clone());
             let input = input.clone();
-            self.upload_part(encoder, input.size_bytes(), move |encoder, outputs| {
+            self.upload_part(encoder, input.work_bytes(), move |encoder, outputs| {
                 if encoder.key_budget.is_some() {
                     return encoder.encode_fragments(
                         input.read_partial_rows(&part, &encoder.schema)?,

@@ -172,7 +172,7 @@ impl WriteTransaction<'_> {
             );
             uploads.push(self.upload_part(
                 encoder,
-                input.size_bytes() + stored_bytes,
+                input.work_bytes() + stored_bytes,
                 move |encoder, outputs| {
                     encoder.encode_fragments(
                         stored.merge_batches(input.read_partial_rows(&part, &schema)?, &matches),

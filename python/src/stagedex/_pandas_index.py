@@ -34,7 +34,8 @@ def select_index(
         if stored_names := [name for name in column_names if name.startswith(_LEVEL_PREFIX)]:
             raise InvalidInputError(
                 f"the table has the column {stored_names[0]!r}, and the frame has an unnamed "
-                "index; pass index=True to store the index there, or index=False to ignore it"
+                "index; pass index=True to store the index there, as a repeat of the table's "
+                "first write must, or index=False to ignore it"
             )
         return rows
     for name in level_names:

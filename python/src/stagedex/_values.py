@@ -289,10 +289,16 @@ def _convert_numbers(values: list[Any], value_types: set[type]) -> pa.Array:
     if len(value_types) > 1:
         values = _unify_numbers(values, value_types)
     try:
-        return pa.array(values)
+        array = pa.array(values)
     except OverflowError:
         # pyarrow infers no unsigned type.
         return pa.array(values, pa.uint64())
+    # pyarrow infers the least precision, which a new column would impose on all later values.
+    if pa.types.is_decimal128(array.type):
+        return array.cast(pa.decimal128(38, array.type.scale))
+    if pa.types.is_decimal256(array.type):
+        return array.cast(pa.decimal256(76, array.type.scale))
+    return array
 
 
 def _unify_numbers(values: list[Any], value_types: set[type]) -> list[Any]:

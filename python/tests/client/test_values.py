@@ -401,3 +401,10 @@ def test_masked_scalar_is_null(table):
     prices = np.ma.array([1.5, 2.5], mask=[False, True])
     table.add({"id": key, "price": price} for key, price in enumerate(prices))
     assert table.search().select("price").to_arrow()["price"].to_pylist() == [1.5, None]
+
+
+def test_column_of_python_decimals_accepts_a_later_value_with_more_digits(table):
+    prices = [Decimal("9.99"), Decimal("19.99")]
+    for key, price in enumerate(prices):
+        table.add([{"id": key, "price": price}])
+    assert [row["price"] for row in table.search().select("price").to_list()] == prices

@@ -98,8 +98,13 @@ def test_files_of_each_writer_load_alike(cluster, table, tmp_path):
         (HEADER + '2,"a,1\n3,"b,2\n', "line 2: text follows a closing quotation mark"),
         (HEADER + ",a,1\n", "the key is null"),
         (HEADER.encode() + b"2,\xe9,1\n", "line 2: the text is not UTF-8"),
-        ("id,title,price\r2,a,1\r", "carriage return"),
-        ("id;title;price\n2;a;1\n", "has no comma"),
+        (HEADER + "2,a,1\r3,b,2\r", "carriage return"),
+        ("id,title,price\r2,a,1\n3,b,2\n", "line feed"),
+        ("id\ttitle\tprice\n2\ta\t1\n", "has no comma"),
+        ("id;title;price\n2;a;1.234\n", 'column "price": found "1.234", whose separator may'),
+        ("id;title;price\n2;a;1,234\n", 'column "price": found "1,234", whose separator may'),
+        ("ID,Title\n2,a\nID,Title\n", "the record repeats the header"),
+        ("id,title,Title\n2,a,b\n", '"Title" does not exist'),
         (",id,title\n0,2,a\n", "index=False"),
         ("id,title,title\n2,a,b\n", '"title" occurs twice'),
         ("id,name\n2,a\n", '"name" does not exist'),
@@ -115,8 +120,70 @@ def test_invalid_file_is_refused_with_its_cause(table, write_csv, capfd, content
 
 def test_first_file_needs_the_key_in_its_header(write_csv, capfd):
     with pytest.raises(subprocess.CalledProcessError):
-        write_csv("ID,title\n1,a\n")
+        write_csv("key,title\n1,a\n")
     assert 'the header has no key column "id"' in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("command", ["append", "upsert"])
+@pytest.mark.parametrize("has_schema", [False, True])
+@pytest.mark.parametrize(
+    "content",
+    [
+        'id;title;price\r\n1;"a;\nb";19,99\r\n;;\r\n2;1,234;0,250\r\n3;"";2.5\r\n',
+        'id,title,price\r1,"a;\nb",19.99\r\r2,"1,234",.25\r\n3,"",2.5',
+        'ID,title,price\n1,"a;\nb",19.99\n2,"1,234",.25\n3,"",2.5\n',
+    ],
+    ids=["semicolons", "carriage returns", "key in upper case"],
+)
+def test_file_of_a_spreadsheet_reads_like_a_clean_one(
+    table, write_csv, command, has_schema, content
+):
+    write_csv(HEADER + "0,a,1\n" * has_schema)
+    write_csv(content, command)
+    rows = [list(row.values()) for row in read_rows(table)][has_schema:]
+    assert rows == [[1, "a;\nb", 19.99], [2, "1,234", 0.25], [3, "", 2.5]]
+
+
+def test_header_names_the_columns_in_any_case(table, write_csv):
+    write_csv(HEADER + "1,a,1\n")
+    write_csv("Id,PRICE\n1,2.5\n", "update")
+    assert read_rows(table) == [{"id": 1, "title": "a", "price": 2.5}]
+
+
+def test_ambiguous_number_among_semicolons_makes_no_column_text(read_refusal):
+    assert 'found "1.234", whose separator may' in read_refusal("id;stock\n1;5\n2;1.234\n")
+
+
+def test_long_names_count_toward_the_decoded_size(node):
+    node.create_table()
+    names = ["id", *(f"{index:04}" + "n" * 4090 for index in range(1023))]
+    content = ",".join(names) + "\n" + ("1" + "," * 1023 + "\n") * 20_000
+    body, headers = gzip.compress(content.encode()), {"Content-Type": "text/csv"}
+    assert node.send_post("append", body, headers=headers, timeout=300).status == 413
+
+
+@pytest.mark.parametrize(
+    ("command", "flags", "first_records"),
+    [
+        ("update", [], "2,9,5\n"),
+        ("update", [], "1,2,5\n1,2,\n"),
+        ("update", ["--if-greater=revision"], "1,0,5\n2,9,6\n"),
+        ("upsert", [], "1,2,5\n1,2,\n"),
+        ("upsert", ["--if-greater=revision"], "1,1,5\n"),
+    ],
+)
+def test_check_of_files_types_a_column_only_by_applied_rows(
+    cluster, table, tmp_path, capfd, command, flags, first_records
+):
+    table.add([{"id": 1, "revision": 1, "note": None}])
+    (tmp_path / "1.csv").write_text("id,revision,note\n1,2,5\n")
+    (tmp_path / "2.csv").write_text("id,revision,note\n1,3,text\n")
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_command(command, table.name, tmp_path, *flags)
+    assert "no file was sent" in capfd.readouterr().err
+    (tmp_path / "1.csv").write_text("id,revision,note\n" + first_records)
+    cluster.run_command(command, table.name, tmp_path, *flags)
+    assert [row["note"] for row in read_rows(table)] == ["text"]
 
 
 def test_update_keeps_absent_columns_and_clears_empty_fields(table, write_csv):
@@ -269,6 +336,7 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
     [
         (["NaN", "100", "-inf"], [float("nan"), 100.0, float("-inf")]),
         ([" 100", " 9"], [100, 9]),
+        (["100", str(2**64 - 1)], [100, 2**64 - 1]),
         (["19.90", "5", "5.00", "4.5"], [19.9, 5.0, 5.0, 4.5]),
         (["19.90", "5", "4.25"], [19.9, 5.0, 4.25]),
         (["19.99", "5.5", "12.50"], [19.99, 5.5, 12.5]),

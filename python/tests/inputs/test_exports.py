@@ -106,3 +106,24 @@ def test_filter_takes_20_000_uuids(table):
     table.add(pa.table({"id": keys}))
     assert len(table.search().where("id NOT IN ?", keys[:20_000]).to_list()) == 3
     assert table.delete("id IN ?", keys[:20_000])["row_count"] == 20_000
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [{"city": "Oslo"}, {"city": "Bergen", "floor": 3}, {"floor": 2.5, "note": "x" * 100}],
+        [None, {"city": "Oslo"}, {"floor": 3}],
+        [[], [{"city": "Oslo"}], [{"city": "Oslo"}, {"floor": 3}]],
+    ],
+)
+def test_first_file_may_omit_a_null_field_of_a_struct(cluster, table, tmp_path, values):
+    def remove_nulls(value):
+        if isinstance(value, dict):
+            return {name: item for name, item in value.items() if item is not None}
+        return value and list(map(remove_nulls, value))
+
+    for key, value in enumerate(values):
+        (tmp_path / f"{key}.json").write_text(json.dumps({"id": key, "address": value}))
+    cluster.run_command("append", table.name, tmp_path)
+    rows = table.search().select("address").consistency("strong").to_list()
+    assert [remove_nulls(row["address"]) for row in rows] == values

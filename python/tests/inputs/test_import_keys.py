@@ -25,6 +25,30 @@ def read_tags(table):
     return "".join(sorted(row["tag"] for row in rows))
 
 
+def write_named_objects(testbed, names):
+    """Each object has the key 1, and its name as the tag."""
+    for revision, name in enumerate(names):
+        rows = create_rows((1, name, revision))
+        testbed.write_object(f"incoming/{name}.parquet", encode_parquet(rows))
+
+
+@pytest.mark.parametrize("template", ["day-{}", "{}/rows", "day={}/rows"])
+def test_upsert_orders_numbered_objects_by_value(testbed, node, template):
+    table = node.create_table()
+    write_named_objects(testbed, [template.format(day) for day in (2, 9, 10)])
+    table.import_parquet(IMPORT_PREFIX, mode="upsert").wait()
+    assert read_tags(table) == template.format(10)
+
+
+def test_upsert_needs_if_greater_to_repeat_a_key_in_objects_of_ambiguous_order(testbed, node):
+    table = node.create_table()
+    write_named_objects(testbed, ["202701091530", "20270110"])
+    with pytest.raises(BuildError, match="repeats a key, and its rows have no order"):
+        table.import_parquet(IMPORT_PREFIX, mode="upsert").wait()
+    table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision").wait()
+    assert read_tags(table) == "20270110"
+
+
 PASSAGES = [(1, "a", 1), (1, "b", 2), (1, "c", 3)]
 
 

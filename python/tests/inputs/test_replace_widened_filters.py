@@ -33,7 +33,6 @@ def read_keys(table):
         (DATES, "id = 0 OR value < '2024-01-01'", "other text"),
         ([None] * 4, "id = 0 OR value = 'x'", 7),
         ([0, 1, 2, 3], "value <= 0.99999999999999999999", 0.25),
-        ([0, 2, 3, 4], "value = id", 0.25),
     ],
 )
 def test_filter_that_changed_its_meaning_is_a_conflict(
@@ -55,6 +54,7 @@ def test_filter_that_changed_its_meaning_is_a_conflict(
         (DATES, "id < 1", TIMESTAMP),
         ([None] * 4, "id < 1 AND value IS NULL", 7),
         ([0, 1, 2, 3], "value < 0.5", 0.25),
+        ([0, 2, 3, 4], "value = id", 0.25),
     ],
 )
 def test_filter_that_kept_its_meaning_is_resolved(

@@ -1,6 +1,5 @@
 """Open bugs of the Python client."""
 
-from decimal import Decimal
 
 import stagedex
 from harness import TABLE, poll_until
@@ -18,15 +17,3 @@ def test_verify_leaves_a_silent_node_behind_a_load_balancer(testbed, node):
         has_returned = poll_until(call.done, 10)
     call.result()
     assert has_returned
-
-
-@mark_known_issue(
-    "P103: the first Python decimals fix the precision of their column",
-    strict=True,
-    raises=stagedex.InvalidInputError,
-)
-def test_column_of_python_decimals_accepts_a_later_value_with_more_digits(table):
-    prices = [Decimal("9.99"), Decimal("19.99")]
-    for key, price in enumerate(prices):
-        table.add([{"id": key, "price": price}])
-    assert [row["price"] for row in table.search().select("price").to_list()] == prices

@@ -5,7 +5,9 @@ import json
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
+from harness.data import create_vectors
 from stagedex import TextIndex, VectorIndex
 
 
@@ -169,3 +171,40 @@ def test_prefix_finds_selected_rows_behind_more_frequent_completions(table):
     assert list_values(filtered) == ["plush mermaid"]
     conjunction = table.search().text("plush mer", operator="and", prefix=True)
     assert list_values(conjunction) == ["plush mermaid"]
+
+
+def test_boost_by_date_accepts_dates_that_were_inferred_as_text(table):
+    dates = ["2025-06-01", "", "2026-01-30", None, "2026-01-29"]
+    table.add([{"id": key, "title": "cap", "created": date} for key, date in enumerate(dates)])
+    query = table.search().boost("created", origin="2026-01-31", half_life=86400)
+    scores = {row["id"]: row["_score"] for row in query.consistency("strong").to_list()}
+    assert scores == {0: 1, 1: 1, 2: 1.5, 3: 1, 4: 1.25}
+
+
+def test_sorted_hybrid_query_collapses_over_a_million_matches(node):
+    keys = pa.array(range(1_100_000))
+    embeddings = create_vectors(len(keys), 2)
+    columns = {"id": keys, "title": pa.repeat("shoe", len(keys)), "embedding": embeddings}
+    table = node.create_table(pa.table(columns | {"category": pc.divide(keys, 150_000)}))
+    table.create_index(TextIndex("title")).wait()
+    fields = {"text": "shoe", "vector": [1, 1], "order_by": [{"column": "id"}]}
+    response = node.send_query(
+        **fields, collapse="category", consistency="strong", timeout_ms=45_000
+    )
+    assert response.status == 200, response.body
+    assert [row["id"] for row in response.body["rows"]] == list(range(0, len(keys), 150_000))
+
+
+def test_text_index_decides_among_the_oldest_indexes_of_text_match(node):
+    indexes = [
+        TextIndex("title", name="words"),
+        TextIndex("title", name="parts", tokenizer="ngram3"),
+    ]
+    node.create_table([{"id": 1, "title": "kid"}, {"id": 2, "title": "kids"}], *indexes)
+    for name, expected in [("words", [1]), ("parts", [1, 2])]:
+        fields = {"text_index": name, "consistency": "strong"}
+        response = node.send_query(filter="text_match(title, 'kid')", **fields)
+        assert response.status == 200, response.body
+        assert [row["id"] for row in response.body["rows"]] == expected
+        response = node.send_query(boosts=[{"filter": "text_match(title, 'kid')"}], **fields)
+        assert [row["id"] for row in response.body["rows"] if row["_score"] == 2] == expected

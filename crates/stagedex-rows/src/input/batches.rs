@@ -62,9 +62,16 @@ impl From<RecordBatch> for RawBatch {
 
 pub(super) type RawBatches = Box<dyn Iterator<Item = Result<RawBatch>>>;
 
-/// Removes the excluded rows of `input`, which is Parquet or Arrow, from its `batches`. Those start at
-/// `first_row`.
-pub(super) fn exclude_rows(batches: RawBatches, input: &Input, mut first_row: u64) -> RawBatches {
+/// Removes the excluded rows of `input`, which is Parquet or Arrow, from its `batches`, and applies its
+/// cancellation. They start at `first_row`.
+pub(super) fn exclude_rows(
+    mut batches: RawBatches,
+    input: &Input,
+    mut first_row: u64,
+) -> RawBatches {
+    if let Some(cancellation) = input.cancellation.clone() {
+        batches = Box::new(batches.map(move |batch| cancellation.check().and(batch)));
+    }
     let excluded_rows = input.excluded_rows.clone();
     if excluded_rows.is_empty() {
         return batches;

@@ -3,6 +3,7 @@
 //! A field has no type of its own. Its column decides whether it becomes a JSON string or a literal.
 
 use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
@@ -12,6 +13,7 @@ use serde::de::IgnoredAny;
 use stagedex_core::{ColumnType, Error, Result, Schema};
 use stagedex_index::get_arrow_type;
 
+use super::csv_dialect::AMBIGUOUS_NUMBER_CAUSE;
 use super::csv_inference::infer_kinds;
 use super::csv_records::find_quoted_fields;
 use super::descriptor::Input;
@@ -21,6 +23,9 @@ use super::number_text::{is_number, may_be_code, may_be_rounded_integer};
 use super::schema_checks::{check_column_count, check_name_lengths, check_unique_names};
 use super::text_values::is_non_finite_word;
 use super::value_errors::format_location;
+
+/// The metadata key of a field's name in the header, if its column has another case.
+const HEADER_NAME_KEY: &str = "header_name";
 
 /// The JSON value that the fields of a column stand for.
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +106,7 @@ fn write_number(text: &str, output: &mut Vec<u8>) {
 /// Returns the fields of the records of `chunk`, which have been checked. An empty one is null.
 fn decode_records(chunk: &LineChunk, schema: &SchemaRef) -> Result<RecordBatch> {
     let mut decoder = arrow_csv::ReaderBuilder::new(schema.clone())
+        .with_delimiter(chunk.dialect.delimiter)
         .with_batch_size(chunk.lines.len())
         .build_decoder();
     // The decoder would drop U+FEFF from the start of its input.
@@ -119,8 +125,13 @@ pub(super) fn decode_rows(chunk: &LineChunk, schema: &SchemaRef) -> Result<Recor
     let columns = Vec::from_iter(rows.columns().iter().map(|it| it.as_string_view()));
     let is_header = |&row: &usize| {
         let mut pairs = schema.fields().iter().zip(&columns);
-        pairs
-            .all(|(field, column)| column.value(row).trim_start_matches('\u{FEFF}') == field.name())
+        pairs.all(|(field, column)| {
+            let name = field
+                .metadata()
+                .get(HEADER_NAME_KEY)
+                .unwrap_or(field.name());
+            column.value(row).trim_start_matches('\u{FEFF}') == name
+        })
     };
     match (0..rows.num_rows()).find(is_header) {
         Some(row) if columns.len() > 1 => {
@@ -133,8 +144,27 @@ pub(super) fn decode_rows(chunk: &LineChunk, schema: &SchemaRef) -> Result<Recor
     }
 }
 
-fn create_text_schema(names: impl Iterator<Item = String>) -> SchemaRef {
-    let fields = names.map(|name| Field::new(name, DataType::Utf8View, true));
+/// A name that `column_names` lacks becomes the only one of them that differs just in case, unless the
+/// header has that too.
+fn create_text_schema(names: &[String], column_names: &[String]) -> SchemaRef {
+    let [header, columns] = [names, column_names].map(HashSet::<&String>::from_iter);
+    let fields = names.iter().map(|name| {
+        let field = Field::new(name, DataType::Utf8View, true);
+        if columns.contains(name) {
+            return field;
+        }
+        match Vec::from_iter(
+            column_names
+                .iter()
+                .filter(|it| it.eq_ignore_ascii_case(name)),
+        )[..]
+        {
+            [column_name] if !header.contains(column_name) => field
+                .with_name(column_name)
+                .with_metadata(HashMap::from([(HEADER_NAME_KEY.to_owned(), name.clone())])),
+            _ => field,
+        }
+    });
     Arc::new(arrow_schema::Schema::new(Vec::from_iter(fields)))
 }
 
@@ -145,10 +175,10 @@ pub(super) fn open_records(
 ) -> Result<(LineChunkReader, SchemaRef)> {
     let mut reader = LineChunkReader::new(input, max_row_count)?;
     let Some((header, field_count)) = reader.read_csv_header()? else {
-        return Ok((reader, create_text_schema(std::iter::empty())));
+        return Ok((reader, create_text_schema(&[], &[])));
     };
     check_column_count(field_count)?;
-    let unnamed = create_text_schema(std::iter::repeat_n(String::new(), field_count));
+    let unnamed = create_text_schema(&vec![String::new(); field_count], &[]);
     let mut names = Vec::new();
     for (index, column) in decode_records(&header, &unnamed)?
         .columns()
@@ -170,10 +200,10 @@ pub(super) fn open_records(
         && name.contains([';', '\t', '|'])
     {
         return Err(Error::invalid_input(format!(
-            "the header {name:.80?} has no comma; separate the fields of CSV with commas"
+            "the header {name:.80?} has no comma; separate the fields of CSV with commas or semicolons"
         )));
     }
-    let schema = create_text_schema(names.into_iter());
+    let schema = create_text_schema(&names, &input.table_column_names);
     check_unique_names(schema.fields())?;
     Ok((reader, schema))
 }
@@ -264,7 +294,7 @@ fn check_first_header(header: &SchemaRef, key: &str, is_unterminated: bool) -> R
     if !header.fields().is_empty() && header.index_of(key).is_err() {
         return Err(Error::invalid_input(format!(
             "the header has no key column {key:?}; the first line must name the columns, and their \
-             case and spaces must match"
+             spaces must match"
         )));
     }
     if !header.fields().is_empty() && is_unterminated {
@@ -287,7 +317,9 @@ fn rewrite_chunk(
     for (row, (line_number, range)) in chunk.lines.iter().enumerate() {
         let (start, are_quoted) = (
             text.len(),
-            LazyCell::new(|| find_quoted_fields(&chunk.text[range.clone()])),
+            LazyCell::new(|| {
+                find_quoted_fields(&chunk.text[range.clone()], chunk.dialect.delimiter)
+            }),
         );
         for (index, (field, column)) in schema.fields().iter().zip(&columns).enumerate() {
             let kind = kinds[index];
@@ -303,6 +335,20 @@ fn rewrite_chunk(
                     text.extend(b"\"\"")
                 }
                 "" => text.extend(b"null"),
+                value if matches!(kind, FieldKind::Integer | FieldKind::Number) => {
+                    let number = chunk.dialect.normalize_number(value).ok_or_else(|| {
+                        let row = chunk.first_row + row as u64;
+                        Error::invalid_input(format!(
+                            "found {value:.60?}, {AMBIGUOUS_NUMBER_CAUSE}"
+                        ))
+                        .with_context(format_location(
+                            row,
+                            Some(*line_number),
+                            Some(field.name()),
+                        ))
+                    })?;
+                    kind.write_field(&number, &mut text);
+                }
                 value => kind.write_field(value, &mut text),
             }
         }
@@ -313,5 +359,6 @@ fn rewrite_chunk(
         text,
         lines,
         first_row: chunk.first_row,
+        dialect: chunk.dialect,
     })
 }

@@ -9,6 +9,7 @@ use regex::Regex;
 use stagedex_core::{Column, Error, Result};
 
 use super::csv::{FieldKind, decode_rows, is_json, open_records};
+use super::csv_dialect::AMBIGUOUS_NUMBER_CAUSE;
 use super::descriptor::Input;
 use super::json_times::{TimeParts, is_placeholder};
 use super::line_chunks::{LineChunk, map_chunks};
@@ -38,6 +39,8 @@ enum FieldClass {
     LongFloat,
     /// Such as `1,234.50`, `1,5`, `$5` or `5%`.
     FormattedNumber,
+    /// Such as `1,234` or `1.234`, in a file with semicolons.
+    AmbiguousNumber,
     /// A date or a timestamp.
     Date,
     /// Such as `3/4/2024` or `4 Mar 2024`.
@@ -58,7 +61,9 @@ impl FieldClass {
         let trimmed = field.trim_ascii();
         if is_number(trimmed) {
             return match is_float(trimmed) {
-                false if trimmed.parse::<i64>().is_ok() => Self::Integer,
+                false if trimmed.parse::<i64>().is_ok() || trimmed.parse::<u64>().is_ok() => {
+                    Self::Integer
+                }
                 false => Self::Code,
                 true if may_be_code(trimmed) => Self::Code,
                 true if keeps_float_digits(trimmed) => Self::Float,
@@ -173,11 +178,15 @@ struct ColumnSummary {
 }
 
 impl ColumnSummary {
-    fn add_field(&mut self, chunk: &LineChunk, index: usize, text: &str) {
-        let class = FieldClass::classify_field(text);
+    fn add_field(&mut self, chunk: &LineChunk, index: usize, field: &str) {
+        let number = chunk.dialect.normalize_number(field);
+        let class = number
+            .as_deref()
+            .map_or(FieldClass::AmbiguousNumber, FieldClass::classify_field);
+        let text = &*number.unwrap_or_default();
         self.counts[class as usize] += 1;
         self.first_fields[class as usize]
-            .get_or_insert_with(|| Field::new(chunk, index, class, text));
+            .get_or_insert_with(|| Field::new(chunk, index, class, field));
         if class != FieldClass::Float {
             return;
         }
@@ -248,7 +257,9 @@ impl ColumnSummary {
         }
         // Integers beside a code, like `94107` beside `02134`, are codes too.
         let has_codes = self.count_fields(&[Code]) > 0 && self.count_fields(&[Float]) == 0;
-        if !has_codes && self.has_majority(&[Integer, Float, LongFloat, FormattedNumber]) {
+        if !has_codes
+            && self.has_majority(&[Integer, Float, LongFloat, FormattedNumber, AmbiguousNumber])
+        {
             let Some(field) = self.find_first_except(&[Integer, Float, NonFinite]) else {
                 return Ok(FieldKind::Number);
             };
@@ -261,6 +272,7 @@ impl ColumnSummary {
                     "expected a number such as -1234.5; remove its symbols and separators, and use a \
                      decimal point"
                 }
+                AmbiguousNumber => AMBIGUOUS_NUMBER_CAUSE,
                 _ => "but the column has numbers; correct the field, or leave it empty for null",
             };
             return Err(field.create_error(name, cause));
@@ -346,13 +358,14 @@ fn check_trailing_zeros(
         for chunk in &chunks {
             let rows = decode_rows(chunk, &schema)?;
             for (row, field) in rows.column(index).as_string_view().iter().enumerate() {
-                let text = field.unwrap_or_default().trim_ascii();
+                let field = field.unwrap_or_default().trim_ascii();
+                let text = &*chunk.dialect.normalize_number(field).unwrap_or_default();
                 let number = match get_fraction(text) {
                     Some(_) => text.trim_end_matches('0').trim_end_matches('.'),
                     None if is_key => text,
                     None => continue,
                 };
-                let create_field = || Field::new(chunk, row, FieldClass::Float, text);
+                let create_field = || Field::new(chunk, row, FieldClass::Float, field);
                 match spellings.get(number) {
                     Some(earlier) if earlier != text => {
                         let cause = format!(

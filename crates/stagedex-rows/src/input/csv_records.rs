@@ -15,13 +15,21 @@ enum State {
 }
 
 /// Receives the lines of one record.
-#[derive(Default)]
 pub(super) struct RecordScanner {
     state: State,
-    comma_count: usize,
+    delimiter: u8,
+    delimiter_count: usize,
 }
 
 impl RecordScanner {
+    pub fn new(delimiter: u8) -> Self {
+        Self {
+            state: State::default(),
+            delimiter,
+            delimiter_count: 0,
+        }
+    }
+
     /// `line` has no line break at its end.
     pub fn scan_line(&mut self, line: &[u8]) -> Result<()> {
         if simdutf8::basic::from_utf8(line).is_err() {
@@ -40,18 +48,18 @@ impl RecordScanner {
         self.state = match (self.state, byte) {
             (State::Quoted, b'"') => State::QuoteEnd,
             (State::Quoted, _) | (State::FieldStart | State::QuoteEnd, b'"') => State::Quoted,
-            (_, b',') => {
-                self.comma_count += 1;
+            _ if byte == self.delimiter => {
+                self.delimiter_count += 1;
                 State::FieldStart
             }
-            (_, b'\r') => {
+            (_, b'\r' | b'\n') => {
                 return Err(Error::invalid_input(
-                    "a carriage return is outside quotation marks; end lines with LF or CRLF",
+                    "a carriage return or line feed is outside quotation marks; end all lines like the header",
                 ));
             }
             (State::QuoteEnd, _) => {
                 return Err(Error::invalid_input(
-                    "text follows a closing quotation mark; separate fields with commas, and \
+                    "text follows a closing quotation mark; separate fields as the header does, and \
                      write a quotation mark within a field as \"\"",
                 ));
             }
@@ -66,14 +74,14 @@ impl RecordScanner {
     }
 
     pub fn count_fields(&self) -> usize {
-        self.comma_count + 1
+        self.delimiter_count + 1
     }
 }
 
 /// Returns for each field of `record`, which has been checked, whether it is in quotation marks.
 /// `arrow_csv` does not tell.
-pub(super) fn find_quoted_fields(record: &[u8]) -> Vec<bool> {
-    let (mut scanner, mut are_quoted) = (RecordScanner::default(), Vec::new());
+pub(super) fn find_quoted_fields(record: &[u8], delimiter: u8) -> Vec<bool> {
+    let (mut scanner, mut are_quoted) = (RecordScanner::new(delimiter), Vec::new());
     // The record ends in LF, so even an empty last field has a first byte.
     for &byte in record {
         if scanner.state == State::FieldStart {

@@ -1,6 +1,5 @@
 //! Chooses the schema of an input, and reads its validated rows.
 
-use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
@@ -11,6 +10,7 @@ use super::batches::{InputPart, exclude_rows};
 use super::descriptor::Input;
 use super::format::InputFormat;
 use super::inferred_columns::{align_inferred_columns, align_typed_columns};
+use super::json_examples::ExampleRow;
 use super::normalizer::{MissingColumns, Normalizer};
 use super::omissions::PartialRows;
 use super::parquet_file::{ParquetFile, Selection};
@@ -22,6 +22,10 @@ use super::{
     csv_inference, directories, ipc, json_inference, json_lines, pandas_metadata, schema_checks,
     schema_inference,
 };
+
+fn list_names(schema: &Schema) -> impl Iterator<Item = &String> {
+    schema.columns.iter().map(|column| &column.name)
+}
 
 impl Input {
     /// A hash of everything that supplies values: the input's bytes, and the partitions in its name.
@@ -37,26 +41,33 @@ impl Input {
             let inferred = self.infer_schema(&table_schema.key)?;
             return Ok(inferred.unwrap_or_else(|| table_schema.clone()));
         }
-        self.guard_decoder(|| self.widen_schema(table_schema.clone()))
+        let input = self.with_table_columns(list_names(table_schema));
+        self.guard_decoder(|| input.widen_schema(table_schema.clone()))
     }
 
     /// Returns those of `names` that this input has as a column, even of nulls, or as a partition.
     pub fn find_column_names(&self, names: &[String]) -> Result<Vec<String>> {
-        let are_present = self.guard_decoder(|| survey::find_columns(self, names))?;
+        let input = self.with_table_columns(names.iter());
+        let are_present = self.guard_decoder(|| survey::find_columns(&input, names))?;
         let names = names.iter().zip(are_present);
         let found = names
             .filter(|(name, is_present)| *is_present || directories::has_partition(self, name));
         Ok(found.map(|(name, _)| name.clone()).collect())
     }
 
-    /// Returns every name of a column in the objects of JSON Lines. Invalid lines are skipped.
-    pub fn list_json_names(&self) -> Result<BTreeSet<String>> {
-        self.guard_decoder(|| survey::list_json_names(self))
+    /// Returns a row with every name in the objects of JSON Lines. Invalid lines are skipped.
+    pub fn create_example_row(&self) -> Result<ExampleRow> {
+        self.guard_decoder(|| ExampleRow::from_input(self))
     }
 
     /// Returns the schema that this input gives to a table whose key column is `key`, or `None`
     /// if the input has no rows.
     pub fn infer_schema(&self, key: &str) -> Result<Option<Schema>> {
+        let input = self.with_table_columns([key.to_owned()].iter());
+        input.infer_schema_with_key(key)
+    }
+
+    fn infer_schema_with_key(&self, key: &str) -> Result<Option<Schema>> {
         self.guard_decoder(|| {
             self.check_compressed_size()?;
             let schema = match self.format {
@@ -187,9 +198,10 @@ impl Input {
     ) -> Result<impl Iterator<Item = Result<PartialRows>>> {
         let mut normalizer = Some(self.guard_decoder(|| {
             self.check_compressed_size()?;
+            let input = &self.with_table_columns(list_names(schema));
             let mut batches = match self.format {
                 InputFormat::JsonLines | InputFormat::Csv => {
-                    json_lines::read_batches(self, schema)?
+                    json_lines::read_batches(input, schema)?
                 }
                 InputFormat::ArrowStream => {
                     let batches = exclude_rows(ipc::read_batches(&self.source), self, 0);
@@ -208,7 +220,7 @@ impl Input {
                 self.check_pandas_index(schema)?;
             }
             Normalizer::new(
-                directories::fill_partition_columns(batches, self, schema, missing_columns)?,
+                directories::fill_partition_columns(batches, input, schema, missing_columns)?,
                 schema,
                 missing_columns,
                 self,

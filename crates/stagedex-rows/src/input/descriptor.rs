@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roaring::RoaringTreemap;
-use stagedex_core::{ColumnType, Error, Result, Schema};
+use stagedex_core::{Cancellation, ColumnType, Error, Result, Schema};
 
 use super::batches::InputPart;
 use super::embeddings;
 use super::format::InputFormat;
+use super::json_examples::ExampleRow;
+use super::line_chunks::LineChunkReader;
 use super::partition_types::PartitionTypes;
 use super::remote_file::{InputReader, RemoteFile};
 use super::source::Source;
@@ -27,6 +29,13 @@ pub struct Input {
     pub(super) column_names: Box<[String]>,
     /// Untyped columns that another input of the same append gives the type `string`.
     pub(super) string_column_names: Box<[String]>,
+    /// The nested fields that a new table gets from JSON Lines even if all rows omit them.
+    pub(super) example_row: Arc<ExampleRow>,
+    /// The names that the header of CSV may spell in another case.
+    pub(super) table_column_names: Arc<[String]>,
+    pub(super) cancellation: Option<Cancellation>,
+    /// See [`Self::work_bytes`].
+    work_bytes: u64,
     pub(super) view: Option<Arc<TableView>>,
     /// The indexes of the rows that surveys and reads leave out.
     pub(super) excluded_rows: Arc<RoaringTreemap>,
@@ -47,6 +56,10 @@ impl Input {
             partition_types: PartitionTypes::default(),
             column_names: Box::default(),
             string_column_names: Box::default(),
+            example_row: Arc::default(),
+            table_column_names: Arc::default(),
+            cancellation: None,
+            work_bytes: source.len(),
             view: None,
             excluded_rows: Arc::default(),
             selected_part: None,
@@ -112,6 +125,53 @@ impl Input {
             string_column_names: names.into(),
             ..self
         }
+    }
+
+    /// Returns this input as the first of several, whose rows have the fields of `example_row` among them.
+    #[must_use]
+    pub fn with_example_row(self, example_row: ExampleRow) -> Self {
+        Self {
+            example_row: example_row.into(),
+            ..self
+        }
+    }
+
+    /// Returns this input for a table that has columns with `names`.
+    pub(super) fn with_table_columns<'a>(&self, names: impl Iterator<Item = &'a String>) -> Self {
+        let names = names.take_while(|_| self.format == InputFormat::Csv);
+        Self {
+            table_column_names: names.cloned().collect(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns this input, all reads of which fail once `cancellation` does.
+    #[must_use]
+    pub fn with_cancellation(self, cancellation: Cancellation) -> Self {
+        Self {
+            cancellation: Some(cancellation),
+            ..self
+        }
+    }
+
+    /// Whether this is CSV, or JSON Lines that may be compressed.
+    pub fn is_expanding_text(&self) -> bool {
+        let is_plain = || matches!(&self.source, Source::Memory(it) if it.starts_with(b"{"));
+        self.format == InputFormat::Csv || (self.format == InputFormat::JsonLines && !is_plain())
+    }
+
+    /// Sets [`Self::work_bytes`] of this text, up to a size above `max_bytes`. It blocks.
+    #[must_use]
+    pub fn measure_work(mut self, max_bytes: u64) -> Self {
+        let text_bytes = LineChunkReader::measure_text(&self, max_bytes).unwrap_or(0);
+        self.work_bytes = self.work_bytes.max(text_bytes);
+        self
+    }
+
+    /// The size that decides how long decoding takes. After [`Self::measure_work`], compressed text and
+    /// CSV count as plain JSON Lines.
+    pub fn work_bytes(&self) -> u64 {
+        self.work_bytes
     }
 
     /// Returns the rows that `view` sees in this input, which is Parquet. Its name supplies no values.

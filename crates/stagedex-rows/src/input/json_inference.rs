@@ -275,6 +275,10 @@ pub(super) fn infer_schema(input: &Input, key: &str) -> Result<Option<Schema>> {
     for name in input.column_names.iter().filter(|name| *name != key) {
         fields.entry(name.clone()).or_default();
     }
+    for (name, value) in input.example_row.0.iter().filter(|(name, _)| *name != key) {
+        add_entry(&mut fields, name, value, &mut columns.field_count)
+            .map_err(|error| error.with_context(format!("example_row, column {name:?}")))?;
+    }
     let mut fields: Vec<_> = [key_field].into_iter().chain(fields).collect();
     fields.sort_by_key(|(name, _)| reader.find_header_index(name).unwrap_or(usize::MAX));
     let types = fields.iter().map(|(name, json_type)| {

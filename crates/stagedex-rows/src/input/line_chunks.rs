@@ -8,11 +8,13 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use roaring::RoaringTreemap;
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Cancellation, Error, ErrorKind, Result};
 
+use super::csv_dialect::CsvDialect;
 use super::csv_records::{RecordScanner, find_quoted_fields};
 use super::descriptor::Input;
 use super::expansion::TOTAL_LIMIT;
+use super::format::InputFormat;
 use super::source::Source;
 use super::utf16::Utf16Checker;
 
@@ -20,6 +22,8 @@ pub(super) const MAX_LINE_BYTES: u64 = 16 << 20;
 const GZIP_MAGIC: &[u8] = &[0x1F, 0x8B];
 const ZSTD_MAGIC: &[u8] = &[0x28, 0xB5, 0x2F, 0xFD];
 const CHUNK_BYTES: usize = 1 << 20;
+/// The mean length of a name up to which a record of CSV counts by its own bytes alone.
+const ORDINARY_NAME_BYTES: usize = 32;
 const MAX_THREAD_COUNT: usize = 8;
 /// A group has two chunks for each thread, so that one slow thread does not delay it much.
 const MAX_GROUP_CHUNK_COUNT: usize = 2 * MAX_THREAD_COUNT;
@@ -39,6 +43,7 @@ pub(super) struct LineChunk {
     pub lines: Vec<(u64, Range<usize>)>,
     /// The number of lines in earlier chunks.
     pub first_row: u64,
+    pub dialect: CsvDialect,
 }
 
 /// Returns the UTF-8 text of `content`, which may be compressed with gzip or Zstandard and may
@@ -81,6 +86,8 @@ struct CsvLayout {
     field_count: usize,
     /// What the names add to each record in JSON.
     name_bytes: usize,
+    /// The part of `name_bytes` that counts as decoded.
+    long_name_bytes: usize,
     has_quoted_header: bool,
 }
 
@@ -94,6 +101,10 @@ pub(super) struct LineChunkReader {
     excluded_count: u64,
     stored_bytes: u64,
     text_bytes: u64,
+    /// The text ends early once `text_bytes` exceeds this.
+    max_text_bytes: u64,
+    cancellation: Option<Cancellation>,
+    dialect: CsvDialect,
     has_unterminated_line: bool,
     /// Present for CSV, whose records take the place of lines.
     csv_layout: Option<CsvLayout>,
@@ -111,6 +122,9 @@ impl LineChunkReader {
             excluded_count: 0,
             stored_bytes: source.len(),
             text_bytes: 0,
+            max_text_bytes: u64::MAX,
+            cancellation: input.cancellation.clone(),
+            dialect: CsvDialect::default(),
             has_unterminated_line: false,
             csv_layout: None,
         })
@@ -118,11 +132,33 @@ impl LineChunkReader {
 
     /// Returns the first record and the number of its fields, and makes each later record one line.
     pub fn read_csv_header(&mut self) -> Result<Option<(LineChunk, usize)>> {
-        self.csv_layout = Some(CsvLayout::default());
+        let detected = CsvDialect::detect_from_header(&mut self.text, MAX_LINE_BYTES);
+        let (dialect, prefix) = detected.map_err(report_read_error)?;
+        let rest = std::mem::replace(&mut self.text, Box::new(io::empty()));
+        self.text = Box::new(io::Cursor::new(prefix).chain(rest));
+        (self.dialect, self.csv_layout) = (dialect, Some(CsvLayout::default()));
         let header = self.read_chunk(1)?;
         self.row_count = 0;
         let field_count = self.csv_layout.map_or(0, |layout| layout.field_count);
         Ok((field_count > 0).then_some((header, field_count)))
+    }
+
+    /// Returns the size of `input` as plain JSON Lines, or any size above `max_bytes` if it is larger.
+    pub fn measure_text(input: &Input, max_bytes: u64) -> Result<u64> {
+        let mut reader = Self::new(input, usize::MAX)?;
+        reader.max_text_bytes = max_bytes;
+        let mut is_valid = input.format != InputFormat::Csv || reader.read_csv_header().is_ok();
+        let name_bytes = reader
+            .csv_layout
+            .map_or(0, |it| (it.name_bytes - it.long_name_bytes) as u64);
+        loop {
+            let size_bytes = reader.text_bytes + reader.row_count * name_bytes;
+            // Decoding reports an error, and reads no further.
+            if !is_valid || size_bytes > max_bytes {
+                return Ok(size_bytes);
+            }
+            is_valid = (reader.read_chunk(usize::MAX)).is_ok_and(|chunk| !chunk.lines.is_empty());
+        }
     }
 
     /// Whether every name in the header of CSV is in quotation marks.
@@ -156,12 +192,25 @@ impl LineChunkReader {
     /// Appends a line to `text`, of which at most one byte exceeds the limit on a row that begins at
     /// `row_start`. Returns false at the end of the input.
     fn read_line(&mut self, text: &mut Vec<u8>, row_start: usize) -> Result<bool> {
-        let max_bytes = MAX_LINE_BYTES.saturating_sub((text.len() - row_start) as u64) + 1;
-        let length = (&mut self.text).take(max_bytes).read_until(b'\n', text);
+        self.cancellation
+            .as_ref()
+            .map_or(Ok(()), Cancellation::check)?;
+        if self.text_bytes > self.max_text_bytes {
+            return Ok(false);
+        }
+        let (start, terminator) = (text.len(), self.dialect.terminator);
+        let max_bytes = MAX_LINE_BYTES.saturating_sub((start - row_start) as u64) + 1;
+        let length = (&mut self.text)
+            .take(max_bytes)
+            .read_until(terminator, text);
         let length = length.map_err(report_read_error)? as u64;
         self.line_count += u64::from(length > 0);
         self.text_bytes += length;
-        self.has_unterminated_line |= length > 0 && !text.ends_with(b"\n");
+        self.has_unterminated_line |= length > 0 && !text.ends_with(&[terminator]);
+        // After a header that ends in CR, the previous record may still end in CRLF.
+        if terminator == b'\r' && start == row_start && text.get(start) == Some(&b'\n') {
+            text.remove(start);
+        }
         TOTAL_LIMIT.check_size(self.stored_bytes, self.text_bytes)?;
         Ok(length > 0)
     }
@@ -173,7 +222,7 @@ impl LineChunkReader {
         start: usize,
         layout: CsvLayout,
     ) -> Result<()> {
-        let (mut scanner, mut line_start) = (RecordScanner::default(), start);
+        let (mut scanner, mut line_start) = (RecordScanner::new(self.dialect.delimiter), start);
         loop {
             if (text.len() - start) as u64 > MAX_LINE_BYTES {
                 let message =
@@ -181,7 +230,9 @@ impl LineChunkReader {
                 return Err(Error::new(ErrorKind::TooLarge, message));
             }
             let line = &text[line_start..];
-            let line = line.strip_suffix(b"\n").unwrap_or(line);
+            let line = line
+                .strip_suffix(&[self.dialect.terminator])
+                .unwrap_or(line);
             let line = line.strip_suffix(b"\r").unwrap_or(line);
             scanner.scan_line(line)?;
             if !scanner.is_in_quotes() {
@@ -195,17 +246,23 @@ impl LineChunkReader {
             }
         }
         let field_count = scanner.count_fields();
+        // Every pass rewrites the record with all names.
+        self.text_bytes += layout.long_name_bytes as u64;
         if layout.field_count == 0 {
             self.csv_layout = Some(CsvLayout {
                 field_count,
                 name_bytes: text.len() - start + field_count * r#""":null"#.len(),
-                has_quoted_header: !find_quoted_fields(&text[start..]).contains(&false),
+                long_name_bytes: (text.len() - start)
+                    .saturating_sub(field_count * ORDINARY_NAME_BYTES),
+                has_quoted_header: !find_quoted_fields(&text[start..], self.dialect.delimiter)
+                    .contains(&false),
             });
         } else if field_count != layout.field_count {
             return Err(Error::invalid_input(format!(
                 "the record has {field_count} fields, but the header has {}; the header must be the \
-                 first line, and a field with a comma needs quotation marks",
-                layout.field_count
+                 first line, and a field with {:?} needs quotation marks",
+                layout.field_count,
+                char::from(self.dialect.delimiter)
             )));
         }
         Ok(())
@@ -219,9 +276,10 @@ impl LineChunkReader {
             if !self.read_line(&mut text, start)? {
                 break;
             }
-            // A spreadsheet saves an empty row as commas.
+            // A spreadsheet saves an empty row as delimiters.
             let is_blank = |byte: &u8| {
-                byte.is_ascii_whitespace() || (*byte == b',' && self.csv_layout.is_some())
+                byte.is_ascii_whitespace()
+                    || (*byte == self.dialect.delimiter && self.csv_layout.is_some())
             };
             if text[start..].iter().all(is_blank) {
                 text.truncate(start);
@@ -246,6 +304,7 @@ impl LineChunkReader {
             text,
             lines,
             first_row,
+            dialect: self.dialect,
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Of JSON Lines, only the lines that a pattern selects are parsed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use arrow_array::ArrayRef;
@@ -21,7 +21,6 @@ use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
 use super::line_chunks::{LineChunk, map_chunks};
 use super::parquet_file::{ParquetFile, Selection};
-use super::schema_checks::check_column_count;
 
 /// What the values of one input require of one column. Invalid values are ignored, because decoding
 /// reports them with their rows.
@@ -155,29 +154,6 @@ pub(super) fn find_columns(input: &Input, names: &[String]) -> Result<Vec<bool>>
         }
     }
     Ok(are_present)
-}
-
-pub(super) fn list_json_names(input: &Input) -> Result<BTreeSet<String>> {
-    let mut reader = JsonLineReader::open(input, BATCH_VALUE_COUNT, |_| Some(FieldKind::Text))?;
-    let list_names = |chunk: &LineChunk| {
-        let lines = chunk
-            .lines
-            .iter()
-            .map(|(_, range)| &chunk.text[range.clone()]);
-        let objects = lines.filter_map(|line| serde_json::from_slice::<RawEntries<'_>>(line).ok());
-        let mut names = BTreeSet::new();
-        names.extend(objects.flat_map(BTreeMap::into_keys));
-        names
-    };
-    let mut names = BTreeSet::new();
-    loop {
-        let chunks = reader.read_group()?;
-        if chunks.is_empty() {
-            return Ok(names);
-        }
-        names.extend(map_chunks(&chunks, list_names).into_iter().flatten());
-        check_column_count(names.len())?;
-    }
 }
 
 /// Returns the rows of Parquet or Arrow, with at least those of the columns `names` that it has.

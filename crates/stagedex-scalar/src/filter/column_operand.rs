@@ -22,6 +22,7 @@ pub(super) struct ColumnOperand {
     pub is_date_text: bool,
     /// Whether the column has held only nulls, empty lists, empty strings and dates.
     pub is_untyped: bool,
+    pub takes_any_type: bool,
     pub is_key: bool,
 }
 

@@ -5,8 +5,7 @@ use arrow_array::{Array, ArrayRef};
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use stagedex_core::{Error, Result};
 
-use super::time_text::compare_values;
-use super::{CheckCancellation, Predicate, Test};
+use super::{CheckCancellation, ColumnOrder, Predicate, Test};
 use crate::value::{Value, ValueSet, cast_lists, convert_to_numbers, fits_64_bits, visit_values};
 
 /// With more ranges than this, a binary search for each row is faster than a pass for each range.
@@ -48,18 +47,12 @@ impl Predicate {
     ) -> Result<BooleanBuffer> {
         match self {
             Self::Column(_, test) => test.evaluate(arrays[0], rows, check_cancellation),
-            Self::Compare {
-                results, has_key, ..
-            } => {
+            Self::Compare { results, order, .. } => {
                 let [mut left, mut right] = [(); 2].map(|()| Vec::with_capacity(rows.len()));
                 visit_values(arrays[0], |value| left.push(value))?;
                 visit_values(arrays[1], |value| right.push(value))?;
                 Ok(BooleanBuffer::collect_bool(rows.len(), |row| {
-                    compare_columns(
-                        [left[row].as_ref(), right[row].as_ref()],
-                        *results,
-                        *has_key,
-                    )
+                    compare_columns([left[row].as_ref(), right[row].as_ref()], *results, *order)
                 }))
             }
             _ => Err(Error::internal("the predicate tests no column")),
@@ -72,17 +65,12 @@ impl Predicate {
 pub(crate) fn compare_columns(
     values: [Option<&Value<'_>>; 2],
     results: [bool; 3],
-    has_key: bool,
+    order: ColumnOrder,
 ) -> bool {
     let [Some(left), Some(right)] = values else {
         return false;
     };
-    let ordering = if has_key {
-        left.cmp(right)
-    } else {
-        compare_values(left, right)
-    };
-    results[(ordering as i8 + 1) as usize]
+    (order.compare_values(left, right)).is_some_and(|it| results[(it as i8 + 1) as usize])
 }
 
 impl Test {

@@ -2,6 +2,7 @@
 
 mod array_function;
 mod column_operand;
+mod column_order;
 mod evaluate;
 mod literal;
 mod parse;
@@ -16,6 +17,7 @@ use arrow_buffer::BooleanBuffer;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Key, Result, Schema};
 
+use self::column_order::ColumnOrder;
 pub(crate) use self::evaluate::{MAX_COMPARED_RANGE_COUNT, compare_columns};
 pub use self::literal::Literal;
 pub(crate) use self::literal::parse_instant;
@@ -52,8 +54,7 @@ pub(crate) enum Predicate {
     Compare {
         columns: [usize; 2],
         results: [bool; 3],
-        /// Whether one column is the key, whose text is never compared as a time.
-        has_key: bool,
+        order: ColumnOrder,
     },
 }
 

@@ -13,8 +13,8 @@ use super::literal::{EqualRange, Literal, parse_number};
 use super::simplify::combine;
 use super::text_match::{MAX_TEXT_MATCH_COUNT, TextMatch};
 use super::tokens::is_empty_list;
-use super::{Filter, Pattern, Predicate, Test};
-use crate::value::{Domain, ValueSet, find_element_type};
+use super::{ColumnOrder, Filter, Pattern, Predicate, Test};
+use crate::value::{ValueSet, find_element_type};
 
 pub(super) fn convert_filter(expression: &Expr, schema: &Schema) -> Result<Filter> {
     let mut converter = Converter {
@@ -122,19 +122,22 @@ impl Converter<'_> {
         match (get_column_name(left), get_column_name(right)) {
             (Some(_), Some(_)) => {
                 let (left, right) = (self.resolve_column(left)?, self.resolve_column(right)?);
-                let domain = Domain::from_type(&left.data_type);
-                if domain.is_none() || domain != Domain::from_type(&right.data_type) {
+                let Some(order) = ColumnOrder::new(&left, &right) else {
+                    // Such a column has no value in the type of the other.
+                    if left.takes_any_type || right.takes_any_type {
+                        return Ok(FALSE);
+                    }
                     return Err(Error::invalid_input(format!(
                         "columns {:?} ({}) and {:?} ({}) cannot be compared",
                         left.name, left.data_type, right.name, right.data_type
                     )));
-                }
+                };
                 let columns = [left.index, right.index];
                 let results = [Less, Equal, Greater].map(|ordering| orderings.contains(&ordering));
                 Ok(Predicate::Compare {
                     columns,
                     results,
-                    has_key: left.is_key || right.is_key,
+                    order,
                 })
             }
             (Some(_), None) => {
@@ -260,6 +263,7 @@ impl Converter<'_> {
             data_type: get_arrow_type(&column.column_type)?,
             is_date_text: column.is_untyped() && column.widening_limits.has_date_text,
             is_untyped: column.is_untyped(),
+            takes_any_type: column.takes_any_type(),
             is_key: name == self.schema.key,
         })
     }

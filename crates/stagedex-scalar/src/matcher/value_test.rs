@@ -56,7 +56,7 @@ impl ValueTest<'_> {
             Predicate::Compare {
                 columns,
                 results,
-                has_key,
+                order,
             } => {
                 let [left, right] = columns.map(|column| {
                     let (values, first_row) = self.columns[column].find_values(position)?;
@@ -65,7 +65,7 @@ impl ValueTest<'_> {
                 Some(compare_columns(
                     [left?.as_ref(), right?.as_ref()],
                     *results,
-                    *has_key,
+                    *order,
                 ))
             }
             Predicate::All(_) | Predicate::Any(_) | Predicate::TextMatch(_) => None,

@@ -172,6 +172,10 @@ fn find_candidates(
         candidates = vector::search_vectors(context, shards, vector, options, needs_ties)?;
     }
     if let Some(nearest_rows) = nearest_rows.filter(|_| !plan.collectors.is_empty()) {
+        let collected_shards = (plan.source.collected_filter.as_ref())
+            .map(|filter| select_rows(context, Some(filter), &all_rows, &text_match_rows))
+            .transpose()?;
+        let shards = collected_shards.as_ref().unwrap_or(shards);
         candidates.collected = matches::collect_matches(context, shards, plan, nearest_rows)?;
     }
     if plan.needs_ranking() && !matches!(repeated_request, Some(RepeatedRequest::Collect(_))) {

@@ -195,7 +195,7 @@ impl ImportPlanner for ParquetImportPlanner {
     }
 
     fn has_row_order(&self, rounds: &[RoundOutputs]) -> Result<bool> {
-        Ok(decode_source(rounds)?.layout.is_none())
+        Ok(decode_source(rounds)?.has_order())
     }
 
     fn list_inputs(&self, assignment: &TaskAssignment) -> Vec<String> {

@@ -1,11 +1,13 @@
 //! Recognizes the format of an import's source, and lists its files.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stagedex_build::{ImportRequest, SourceFormat};
 use stagedex_core::{Error, Result};
 use stagedex_lakehouse::{TableFile, TableLayout, list_delta_snapshot, list_iceberg_snapshot};
+use stagedex_rows::{is_order_unambiguous, sort_by_name};
 use stagedex_storage::{SourceBucket, SourceObject, SourceUrl};
 
 use super::listing::{MAX_OBJECT_COUNT, SourceListing};
@@ -33,6 +35,13 @@ impl SourceFiles {
             SourceFile::Object(object) => Some(object),
             SourceFile::Table(_) => None,
         })
+    }
+
+    /// Whether each file of an upsert is older than the next.
+    pub fn has_order(&self) -> bool {
+        let paths = Vec::from_iter(self.iterate_objects().map(|it| Path::new(&it.key)));
+        self.layout.is_none()
+            && (paths.windows(2)).all(|pair| is_order_unambiguous(pair[0], pair[1]))
     }
 }
 
@@ -93,11 +102,13 @@ impl SourceOptions {
         })
     }
 
+    /// The objects of an upsert have the order in which `stagedex upsert` applies files.
     pub fn list_files(
         &self,
         bucket: &SourceBucket,
         reader: &SourceReader,
         files: &AttemptFiles,
+        is_upsert: bool,
     ) -> Result<SourceFiles> {
         let format = self.choose_format(bucket, files)?;
         self.check_format(format, bucket.url())?;
@@ -105,8 +116,11 @@ impl SourceOptions {
             SourceFormat::Delta => list_delta_snapshot,
             SourceFormat::Iceberg => list_iceberg_snapshot,
             SourceFormat::Parquet => {
-                let objects =
+                let mut objects =
                     SourceListing::new(bucket, files).list_objects(self.ignore_extensions)?;
+                if is_upsert {
+                    objects = sort_by_name(objects, |object| Path::new(&object.key));
+                }
                 return Ok(SourceFiles {
                     files: objects.into_iter().map(SourceFile::Object).collect(),
                     layout: None,

@@ -62,9 +62,12 @@ pub(crate) fn run_import_task(
         Result::Ok(codec::encode(&rows))
     };
     let metadata = match codec::decode(&lease.assignment.task.parameters)? {
-        ImportTask::List(options) => {
-            codec::encode(&options.list_files(&attempt.bucket, &attempt.reader, &attempt.files)?)
-        }
+        ImportTask::List(options) => codec::encode(&options.list_files(
+            &attempt.bucket,
+            &attempt.reader,
+            &attempt.files,
+            is_upsert,
+        )?),
         ImportTask::Inspect(objects) => codec::encode(&attempt.inspect_objects(&objects)?),
         ImportTask::Import {
             parts,

@@ -1,27 +1,37 @@
 //! Reads the files of a write before their upload, since a node sees only one at a time.
 
+mod edit_check;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use stagedex_core::{Column, ColumnType, Error, ErrorKind, Result, Schema};
-use stagedex_rows::{Input, InputSpool, parse_column_type};
+use stagedex_rows::{ExampleRow, Input, InputSpool, parse_column_type};
 
 use super::Rows;
 use super::request::format_input_path;
 use crate::api::{RowFormat, TableDescription};
 
 impl Rows {
-    /// Returns the columns that the first file of JSON Lines among `parts` omits, as exports do with
-    /// nulls, and that a later one has. A file that cannot be read is skipped, since its upload reports that.
-    pub(super) async fn list_omitted_names(parts: &[Self]) -> Vec<String> {
+    /// Returns the columns and the nested fields that the first file of JSON Lines among `parts` omits, as
+    /// exports do with nulls, and that a later one has. A file that cannot be read is skipped, since its
+    /// upload reports that.
+    pub(super) async fn find_omitted_names(parts: &[Self]) -> (Vec<String>, ExampleRow) {
         let inputs = open_files(parts, RowFormat::JsonLines);
-        let list_names = |input: Input| input.list_json_names().ok().filter(|it| !it.is_empty());
+        let create_row = |input: Input| {
+            input
+                .create_example_row()
+                .ok()
+                .filter(|it| !it.0.is_empty())
+        };
         let scan = tokio::task::spawn_blocking(move || {
-            let mut files = inputs.filter_map(list_names);
-            let first_names = files.next().unwrap_or_default();
-            Vec::from_iter(&files.flatten().collect::<BTreeSet<_>>() - &first_names)
+            let mut rows = inputs.filter_map(create_row);
+            let (first, mut later) = (rows.next().unwrap_or_default(), ExampleRow::default());
+            rows.for_each(|row| later.merge_row(row));
+            let names = later.0.keys().filter(|name| !first.0.contains_key(*name));
+            (names.cloned().collect(), first.find_added_fields(&later))
         });
         scan.await.unwrap_or_default()
     }
@@ -42,44 +52,6 @@ impl Rows {
             Ok(names.into_iter().chain(found_names).collect())
         });
         scan.await.map_err(Error::internal)?
-    }
-
-    /// Fails if `table` would refuse a row of `files` as they are upserted or updated in turn. What
-    /// depends on the stored rows, or cannot be read here, is left to the node.
-    pub(crate) fn check_files(
-        files: &[Self],
-        table: &TableDescription,
-        has_partitions: bool,
-        string_names: &[String],
-    ) -> Result<()> {
-        // Without `widening_columns`, the values that a column takes are unknown.
-        let (Some(_), Ok(mut schema)) = (&table.widening_columns, create_schema(table)) else {
-            return Ok(());
-        };
-        for rows in files {
-            let Self::File(format, path) = rows else {
-                return Ok(());
-            };
-            let result = open_file(*format, path).and_then(|input| {
-                let mut input = input.with_string_column_names(string_names.to_vec());
-                if !has_partitions {
-                    input = input.without_partitions();
-                }
-                schema = input.choose_schema(&schema)?;
-                for part in input.split_parts(u64::MAX)? {
-                    let mut batches = input.read_partial_rows(&part, &schema)?;
-                    batches.try_for_each(|batch| batch.map(drop))?;
-                }
-                Ok(())
-            });
-            match result {
-                Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
-                // The later files may need the types that this one gives.
-                Err(_) => break,
-                Ok(()) => {}
-            }
-        }
-        Ok(())
     }
 }
 

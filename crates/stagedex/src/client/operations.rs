@@ -193,17 +193,19 @@ impl Client {
         let part_count = parts.len() as u32;
         let types = PartitionTypes::from_input_names(parts.iter().filter_map(Rows::get_file_name));
         let types = &(!has_schema && !types.is_empty()).then(|| serde_json::json!(types));
-        let names = if has_schema {
-            Vec::new()
+        let (names, example) = if has_schema {
+            Default::default()
         } else {
-            Rows::list_omitted_names(&parts).await
+            Rows::find_omitted_names(&parts).await
         };
+        let example = &(!example.0.is_empty()).then(|| serde_json::json!(example));
         let names = &(!names.is_empty()).then(|| serde_json::json!(names));
         let transaction_id = &self.open_transaction(table).await?.transaction_id;
         let mut uploads = (0..).zip(parts).map(|(index, rows)| async move {
             let request = create_part_request(table, transaction_id, index, rows);
             let request = request.with_parameter("partition_types", types.as_ref());
             let request = request.with_parameter("column_names", names.as_ref());
+            let request = request.with_parameter("example_row", example.as_ref());
             let request = request.with_parameter("string_column_names", string_names.as_ref());
             let response: PartResult = self.send(request).await?;
             on_part(response.row_count);

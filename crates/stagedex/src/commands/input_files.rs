@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use stagedex_core::Error;
 use stagedex_rows::{
-    FileTree, is_listed_path, join_input_path, list_parent_markers, select_committed_files,
+    FileTree, create_sort_keys, is_listed_path, is_order_unambiguous, join_input_path,
+    list_parent_markers, select_committed_files, sort_by_name,
 };
 use walkdir::{DirEntry, WalkDir};
 
-use super::name_order::{create_sort_keys, is_order_unambiguous};
 use crate::api::RowFormat;
 use crate::client::{FilePart, Rows};
 
@@ -58,11 +58,9 @@ pub(super) fn find_ordered_files(
     check_argument_order(paths)?;
     let mut files = Vec::new();
     for entries in list_committed_files(paths)? {
-        let keys = create_sort_keys(entries.iter().map(DirEntry::path));
-        let mut entries = Vec::from_iter(keys.into_iter().zip(entries));
-        entries.sort_by(|(left, _), (right, _)| left.cmp(right));
+        let entries = sort_by_name(entries, DirEntry::path);
         for pair in entries.windows(2) {
-            let (earlier, later) = (pair[0].1.path(), pair[1].1.path());
+            let (earlier, later) = (pair[0].path(), pair[1].path());
             ensure!(
                 is_order_unambiguous(earlier, later),
                 "the order of {} and {} is ambiguous: the former is first by the value of its \
@@ -72,7 +70,7 @@ pub(super) fn find_ordered_files(
                 later.display()
             );
         }
-        for (_, entry) in entries {
+        for entry in entries {
             files.push(describe_file(
                 &mark_root(entry.path(), entry.depth(), paths),
                 format,

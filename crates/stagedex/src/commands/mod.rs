@@ -8,7 +8,6 @@ pub mod demo;
 pub mod generate;
 mod idempotency;
 mod input_files;
-mod name_order;
 pub mod output;
 pub(crate) mod query;
 pub(crate) mod rows;

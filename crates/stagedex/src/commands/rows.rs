@@ -13,7 +13,7 @@ use super::input_files::{find_input_files, find_ordered_files};
 use super::output::{create_progress_bar, format_row_count};
 use super::query::parse_variant;
 use crate::api::{BuildState, ImportMode, ImportRequest, RowFormat, SourceFormat, WriteResult};
-use crate::client::{Client, Rows};
+use crate::client::Client;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct AppendArgs {
@@ -213,9 +213,13 @@ impl FileArgs {
         let (file_count, string_names) = (files.len(), &self.string_columns);
         if file_count > 1 {
             let table = client.get_table(&self.table, None).await?;
-            // An update takes no value from a directory.
-            Rows::check_files(&files, &table, route != "update", string_names)
-                .context("no file was sent")?;
+            let check = client.check_files(
+                &files,
+                (&table, route),
+                self.if_greater.as_deref(),
+                string_names,
+            );
+            check.await.context("no file was sent")?;
         }
         let mut total: Option<WriteResult> = None;
         for (index, rows) in files.into_iter().enumerate() {

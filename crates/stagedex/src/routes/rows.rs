@@ -32,6 +32,9 @@ struct RowParameters {
     /// For a table without a schema, a JSON array of columns that it gets even if the first rows of JSON
     /// Lines or CSV omit them.
     column_names: Option<String>,
+    /// For a table without a schema, a JSON object with a value of each nested field that the first rows of
+    /// JSON Lines omit. It is not stored.
+    example_row: Option<String>,
     /// For a part of an append, a JSON array of columns that become `string` if they have no type yet.
     string_column_names: Option<String>,
     #[param(ignore)]
@@ -59,6 +62,7 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             file_name,
             partition_types,
             column_names,
+            example_row,
             string_column_names,
             if_greater,
         }) = Query::parse_uri(&parts.uri)?;
@@ -73,6 +77,7 @@ impl FromRequest<std::sync::Arc<ApiNode>> for Rows {
             name: file_name.unwrap_or_else(|| "request body".into()),
             partition_types: parse_json_parameter("partition_types", partition_types)?,
             column_names: parse_json_parameter("column_names", column_names)?,
+            example_row: parse_json_parameter("example_row", example_row)?,
             string_column_names: parse_json_parameter("string_column_names", string_column_names)?,
             if_greater,
             format: InputFormat::from_content_type(get_media_type(&parts.headers))?,

@@ -271,3 +271,32 @@ fn quotes_in_a_declared_type_do_not_hide_its_depth() {
         assert_eq!(parse(50_000).unwrap_err().kind, ErrorKind::InvalidInput);
     }
 }
+
+#[test]
+fn csv_counts_as_its_json_lines_and_stops_at_its_cancellation() {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use stagedex_core::{Cancellation, Error};
+
+    const MAX_BYTES: u64 = 1 << 20;
+    let text = format!("id,{}\n{}", "n".repeat(1000), "1,\n".repeat(10_000));
+    let input = Input::from_bytes("rows.csv", InputFormat::Csv, text.into());
+    assert!(input.work_bytes() < MAX_BYTES);
+    assert!(input.clone().measure_work(MAX_BYTES).work_bytes() > MAX_BYTES);
+    let check_count = std::sync::Arc::new(AtomicU64::new(0));
+    let counter = check_count.clone();
+    let input = input.with_cancellation(Cancellation::new(move || {
+        match counter.fetch_add(1, Relaxed) {
+            ..100 => Ok(()),
+            _ => Err(Error::unavailable("cancelled")),
+        }
+    }));
+    assert!(
+        input
+            .infer_schema("id")
+            .unwrap_err()
+            .message
+            .contains("cancelled")
+    );
+    assert_eq!(check_count.load(Relaxed), 101);
+}

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 /// Returns a key for each of `paths`, by which numbers sort by value. A word that has the same length
 /// in all paths sorts by bytes, since it may be hexadecimal or a ULID.
-pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
+pub fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
     let names = Vec::from_iter(paths.map(Path::to_string_lossy));
     let mut word_lengths = BTreeMap::<usize, BTreeSet<usize>>::new();
     for (index, word) in names.iter().flat_map(|name| split_words(name).enumerate()) {
@@ -21,9 +21,20 @@ pub(super) fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec
     names.iter().map(|name| create_key(name).into()).collect()
 }
 
+/// Sorts `items` by the [`create_sort_keys`] of their paths.
+pub fn sort_by_name<T>(items: Vec<T>, get_path: impl Fn(&T) -> &Path) -> Vec<T> {
+    let keys = create_sort_keys(items.iter().map(get_path));
+    let mut entries = Vec::from_iter(keys.into_iter().zip(items));
+    entries.sort_by(|(left, _), (right, _)| left.cmp(right));
+    entries.into_iter().map(|(_, item)| item).collect()
+}
+
 /// Whether `earlier`, whose key precedes that of `later`, is the older name under both orders: its bytes
 /// precede too, or the names first differ in a partition's value or in a counter that has gained digits.
-pub(super) fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
+pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
+    if earlier <= later {
+        return true;
+    }
     let names = [earlier, later].map(Path::to_string_lossy);
     let [left_runs, right_runs] = names
         .each_ref()
@@ -33,8 +44,7 @@ pub(super) fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
     let is_partition = (directories[0].iter().zip(directories[1]))
         .find(|(left, right)| left != right)
         .is_some_and(|(left, _)| left.as_encoded_bytes().contains(&b'='));
-    earlier <= later
-        || is_partition
+    is_partition
         || difference.is_some_and(|index| {
             let (shorter, longer) = (left_runs[index], right_runs[index]);
             let is_fraction = index > 1 && left_runs[index - 1] == b".";

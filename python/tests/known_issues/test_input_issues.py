@@ -1,0 +1,22 @@
+"""Open bugs that refuse an ordinary write."""
+
+import pandas as pd
+import pyarrow as pa
+from stagedex import InvalidInputError
+
+from . import mark_known_issue
+
+OPTIONS = {"strict": True, "raises": InvalidInputError}
+
+
+@mark_known_issue("P103: the column that a first add creates refuses its repeat", **OPTIONS)
+def test_first_add_of_a_filtered_frame_can_be_repeated(table):
+    frame = pd.DataFrame({"id": range(5), "price": [3, 2, None, 1, 4]}).dropna()
+    assert table.add(frame, idempotency_key="load") == table.add(frame, idempotency_key="load")
+
+
+@mark_known_issue("P103: a retired column of nulls is still required", **OPTIONS)
+def test_append_may_omit_a_column_that_has_only_nulls(table):
+    table.add(pa.table({"id": [1], "embedding": [[1.0, 2.0]]}))
+    table.update([{"id": 1, "embedding": None}])
+    assert table.add(pa.table({"id": [2]}))["row_count"] == 1

@@ -1,0 +1,47 @@
+"""Filters that compare two columns, of which only one has widened."""
+
+import operator
+
+import pyarrow as pa
+import pytest
+
+OPERATORS = {"<": operator.lt, "=": operator.eq, ">=": operator.ge, "!=": operator.ne}
+
+
+def find_keys(table, condition):
+    rows = table.search().where(condition).consistency("strong").limit(1000).to_list()
+    return sorted(row["id"] for row in rows)
+
+
+def test_integers_and_floats_compare_exactly(table):
+    integers = [0, -1, 2, 2**53 + 1, 2**63 - 1, -(2**63)]
+    floats = [-0.0, -0.5, -1.0, 2.5, 2.0**53, 2.0**63, -(2.0**63), 1e300, float("-inf")]
+    pairs = [(integer, number) for integer in integers for number in floats]
+    columns = {"a": [pair[0] for pair in pairs], "b": [pair[1] for pair in pairs]}
+    table.add(pa.table({"id": range(len(pairs))} | columns))
+    for name, compare in OPERATORS.items():
+        expected = [key for key, (a, b) in enumerate(pairs) if compare(a, b)]
+        assert find_keys(table, f"a {name} b") == expected
+        expected = [key for key, (a, b) in enumerate(pairs) if compare(b, a)]
+        assert find_keys(table, f"b {name} a") == expected
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "expected"),
+    [
+        ((80, 100), (19.99, 20), [1, 2]),
+        ((80, 100), (float("nan"), 20), [1]),
+        (("2024-01-01", "2024-01-02"), ("2024-01-01 23:00:00", "2024-01-02"), [1, 2]),
+        (("2024-01-01", "2024-01-02"), ("2024-01-01 23:00:00", ""), [1]),
+        (
+            ("2024-01-01 10:00:00",) * 2,
+            ("2024-01-01 09:59:59.999999999", "2024-01-01 10:00:00"),
+            [2],
+        ),
+        ((None, None), (5, None), []),
+    ],
+)
+def test_comparison_survives_the_widening_of_one_column(table, first, later, expected):
+    for key, (low, high) in enumerate([first, later], 1):
+        table.add([{"id": key, "low": low, "high": high}])
+    assert find_keys(table, "low < high") == find_keys(table, "high > low") == expected
