@@ -97,7 +97,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L108 | A write stores fewer rows than its input | Fixed | [1](l108-record-taken-for-a-header.md), [2](l108-truncated-duckdb-relation.md) |
 | L109 | A grouped update stores the values below a null struct | Fixed | [1](l109-values-below-a-null-struct.md) |
 | L110 | `if_greater` compares times and numbers as bytes | Fixed | [1](l110-if-greater-compares-bytes.md) |
-| L111 | Writes fit no serial order | Partly fixed | [1](l111-files-apply-out-of-order-or-in-part.md), [2](l111-refused-write-commits-later.md), [3](l111-upserting-import-serial-order.md) |
+| L111 | Writes fit no serial order | Fixed | [1](l111-files-apply-out-of-order-or-in-part.md), [2](l111-refused-write-commits-later.md), [3](l111-upserting-import-serial-order.md) |
 | L112 | A commit publishes a file that was lost while its build waited | Fixed | [1](l112-files-lost-while-a-build-waits.md) |
 | L113 | A repair drops commits silently | Partly fixed | [1](l113-repair-discards-commits-silently.md) |
 | L114 | An import takes a failed look-up for an absence | Fixed | [1](l114-lookups-that-prove-no-absence.md) |
@@ -107,6 +107,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L118 | A skipped row widens its columns | Fixed | [1](l118-skipped-row-widens-columns.md) |
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
 | L120 | A `replace` applies a delete's filter to a widened column | Fixed | [1](l120-delete-filter-after-widening.md) |
+| L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -341,10 +342,10 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
 | P100 | Deleted rows stay beyond their limit | Open | |
 | P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md) |
-| P102 | Valid queries are refused | Open | |
-| P103 | Ordinary writes are refused | Open | |
+| P102 | Valid queries are refused | Partly fixed | [1](p102-valid-queries-are-refused.md) |
+| P103 | Ordinary writes are refused | Partly fixed | [1](p103-ordinary-writes-are-refused.md) |
 | P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |
-| P105 | A widening breaks a filter on two columns | Open | [1](p105-comparison-of-two-columns.md) |
+| P105 | A widening breaks a filter on two columns | Fixed | [1](p105-comparison-of-two-columns.md) |
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Open | [1](p107-index-restore-after-a-purge.md) |
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |

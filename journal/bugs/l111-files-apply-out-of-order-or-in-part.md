@@ -28,4 +28,6 @@ Another test showed that values reorder timestamps of different precisions (`202
 
 **Test.** `test_upsert_takes_arguments_in_the_order_of_numbers_or_of_a_locale`, `test_numbered_files_of_a_directory_apply_by_value`, `test_upsert_refuses_a_glob_that_puts_10_before_2`, `test_files_widen_a_column_of_a_node_that_omits_widening_columns` and `test_invalid_partition_commits_nothing_and_names_its_remedy` failed without these fixes.
 
-**What remains.** The check of an `update` types an untyped column by every row, also one whose key is absent, and so refuses a later file of another type. It cannot know which keys match, and assuming that none does would commit the first file before the refusal of the second. One command for each file works. Names whose order is not that of their age, such as US dates or `export(1).csv`, apply in the order of the names.
+**Rows that do not apply.** The check typed an untyped column by every row, also by one whose key is absent, and so refused a later file of another type. Assuming that no row applies would commit the first file before the refusal of the second. So after a refusal, `edit_check.rs` checks again, and asks the node for the keys of each file that changes the schema, 200 to a query. A valid command sends no query. `test_check_of_files_types_a_column_only_by_applied_rows` shows it.
+
+**What remains.** Under `if_greater`, the check counts a row as applied if only another row of the command supersedes it. It then refuses the command, which has changed nothing. Names whose order is not that of their age, such as US dates or `export(1).csv`, apply in the order of the names.

@@ -1,9 +1,11 @@
 # P105: The first fraction breaks a filter on two columns
 
-Found by an independent test by a model. It is open, and no fix was tried.
+Found by an independent test by a model.
 
-**Symptom.** `price < list_price` got 400 once one of them had widened to a float.
+**Symptom.** `price < list_price` got 400 once one of them had widened to a float. So did two columns of dates after the first timestamp in one, two of timestamps after nanoseconds, and two of nulls after the first number.
 
-**Cause.** A comparison of columns requires equal domains.
+**Cause.** A comparison of columns required equal domains.
 
-**Test.** One with this ID in `python/tests/known_issues`, which is expected to fail.
+**Fix.** `column_order.rs` compares every pair of types that a widening can leave. An integer is compared with a float exactly, since a cast would equate 2^53 + 1 with 2^53. Times are compared in nanoseconds, where an empty string is null. A column without values matches no row.
+
+**Tests.** `test_column_comparisons.py`. The delete `value = id` keeps its meaning after a widening, so a `replace` now resolves it instead of ending in `conflict`.

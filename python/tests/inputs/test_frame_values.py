@@ -1,6 +1,7 @@
 """Values and metadata that pandas, pyarrow and query results produce."""
 
 import datetime
+import io
 import math
 import uuid
 from decimal import Decimal
@@ -207,3 +208,10 @@ def test_repeated_map_write_conflicts_only_once_a_restore_has_undone_it(table):
     with pytest.raises(stagedex.ConflictError, match="undone"):
         table.add(rows, idempotency_key="load")
     assert table.count_rows() == 0
+
+
+@pytest.mark.parametrize("value", ["fragile", 2.5])
+def test_column_that_is_empty_in_the_first_chunk_of_pandas_has_no_type(table, value):
+    for chunk in pd.read_csv(io.StringIO(f"id,note\n1,\n2,{value}\n3,\n"), chunksize=1):
+        table.add(chunk)
+    assert [row["note"] for row in table.search().select("note").to_list()] == [None, value, None]

@@ -1,6 +1,5 @@
 """Open bugs of the Python client."""
 
-
 import stagedex
 from harness import TABLE, poll_until
 

@@ -1,0 +1,24 @@
+# P103: ordinary writes are refused
+
+Found by independent tests by a model.
+
+| Input | Fix | Test |
+| --- | --- | --- |
+| CSV with semicolons, or lines that end in CR | The header decides both. | `test_file_of_a_spreadsheet_reads_like_a_clean_one` |
+| A header in another case | A name that the table lacks stands for the only column that differs just in case. A new table does that for its key. | `test_header_names_the_columns_in_any_case` |
+| 19.99 after a first `Decimal("9.99")` | The client sends the greatest precision, not pyarrow's least. The first values still fix the scale. | `test_column_of_python_decimals_accepts_a_later_value_with_more_digits` |
+| An export whose first file omits a null field of a struct | The command passes a value of each such field as `example_row`. A name would not do, since a field of nulls cannot widen. | `test_first_file_may_omit_a_null_field_of_a_struct` |
+| Text after a first frame whose column is all NaN | pandas gives an empty column `float64`, so the client sends it as nulls. If integers come next, the column is `Int64`, as if they had come first. | `test_column_that_is_empty_in_the_first_chunk_of_pandas_has_no_type` |
+
+**Numbers among semicolons.** Spreadsheets write semicolons where `1.234` is a thousand, but pandas writes them beside decimal points. `19,99` and `2.5` have one reading, and are taken. `1,234` and `1.234` have two, and are refused. Deciding them by other fields would fail in a later file that has none.
+
+**Tabs** stay refused. PostgreSQL and MySQL write them with backslash escapes and `\N`, which RFC 4180 would store as text.
+
+**A relative.** One integer of 2^63 or more made a column of CSV text, where JSON Lines infers `UInt64`. CSV now does too.
+
+## Not fixed
+
+Both have an expected failure in `test_input_issues.py`.
+
+- **A retired column.** Parquet and Arrow must have each original column, which catches an export that has lost one. The schema does not record that a column has only nulls, and dropping one would be a new feature.
+- **The repeat of a first `add` of a filtered frame.** The client refuses an unnamed index once the table has a column for it, and no route tells whether an idempotency key has committed. The error now says that such a repeat needs `index=True`.
