@@ -201,7 +201,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
 | M101 | Queries allocate outside the pool | Open | |
 | M102 | Writes are outside the pool | Open | |
-| M103 | Work outlives its request | Open | |
+| M103 | Work outlives its request | Partly fixed | [1](m103-wide-csv-blocks-writes.md) |
 | M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
