@@ -9,6 +9,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
+use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +17,8 @@ use crate::{Error, Result};
 
 /// A transport can append a checksum of this size without a copy of the message.
 const TRAILER_BYTES: usize = 8;
+/// [`try_decode`] checks no memory for a message of up to this size.
+const MAX_UNCHECKED_BYTES: usize = 64 << 10;
 
 /// Encodes a message.
 ///
@@ -41,6 +44,62 @@ pub fn try_encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes> {
 /// Decodes the result of [`encode`].
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(create_decoding_error::<T>)
+}
+
+/// Like [`decode`], for a message that may be large. It fails once the decoded value, which can have
+/// many times the size of `bytes`, exceeds the memory that the current job may have.
+pub fn try_decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    if bytes.len() <= MAX_UNCHECKED_BYTES {
+        return decode(bytes);
+    }
+    let mut refusal = None;
+    let input = CheckedInput {
+        bytes: Slice::new(bytes),
+        refusal: &mut refusal,
+    };
+    let result = T::deserialize(&mut postcard::Deserializer::from_flavor(input));
+    result.map_err(|error| refusal.unwrap_or_else(|| create_decoding_error::<T>(error)))
+}
+
+struct CheckedInput<'a> {
+    bytes: Slice<'a>,
+    refusal: &'a mut Option<Error>,
+}
+
+impl CheckedInput<'_> {
+    #[inline]
+    fn try_grow(&mut self, additional_bytes: usize) -> postcard::Result<()> {
+        crate::memory::try_grow(additional_bytes as u64).map_err(|error| {
+            *self.refusal = Some(error);
+            postcard::Error::DeserializeUnexpectedEnd
+        })
+    }
+}
+
+impl<'a> Flavor<'a> for CheckedInput<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.try_grow(0)?;
+        self.bytes.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, length: usize) -> postcard::Result<&'a [u8]> {
+        let bytes = self.bytes.try_take_n(length)?;
+        self.try_grow(length)?;
+        Ok(bytes)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.bytes.finalize()
+    }
 }
 
 /// Decodes a `T` from the start of `bytes`, and also returns the bytes after it.

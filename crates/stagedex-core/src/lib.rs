@@ -19,7 +19,7 @@ pub mod thread_priority;
 pub mod timing;
 
 pub use aligned_buffer::{AlignedBuffer, copy_aligned};
-pub use cancellation::Cancellation;
+pub use cancellation::{Cancellation, check_job, inherit_job, record_steps};
 pub use environment::{Environment, SharedEnvironment, SystemEnvironment};
 pub use error::{Error, ErrorKind, Result, escape_controls};
 pub use file::{

@@ -165,6 +165,26 @@ async fn cache_is_evicted_only_as_far_as_a_job_needs() {
 }
 
 #[tokio::test]
+async fn overhead_evicts_the_cache_and_limits_jobs_until_it_ends() {
+    let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
+    let cache = Arc::new(Mutex::new(vec![vec![0u8; MIB as usize]; 50]));
+    let entries = cache.clone();
+    pool.add_reclaimer(move |missing_bytes| {
+        let mut entries = entries.lock();
+        let length = entries
+            .len()
+            .saturating_sub(missing_bytes.div_ceil(MIB) as usize);
+        entries.truncate(length);
+    });
+    pool.record_overhead(30 * MIB);
+    assert!((30..=34).contains(&cache.lock().len()));
+    let has_room = |size_mib| pool.create_account().try_grow(size_mib * MIB).is_ok();
+    assert_eq!([20, 40].map(has_room), [true, false]);
+    pool.record_overhead(0);
+    assert!(has_room(40));
+}
+
+#[tokio::test]
 async fn waiting_job_has_priority_over_later_large_jobs_until_its_claim_expires() {
     let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
     let earlier_account = pool.create_account();

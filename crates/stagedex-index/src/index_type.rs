@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stagedex_core::memory::MemoryAccount;
 use stagedex_core::{
     ColumnType, Error, FileRef, FileSource, Fragment, IndexSpec, PlanRequest, QueryBytes, Result,
     RowAddress, Schema, Segment, TaskAssignment, TaskGraph, TaskOutput,
@@ -135,6 +136,12 @@ pub trait TaskContext: Sync {
     /// [`Self::require_memory`], which may be a worst case, they are what the task does need.
     fn check_memory(&self, _bytes: u64) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns the account that must limit a step which could take `max_bytes`, or `None` if it needs no
+    /// limit. The task must have passed at least those bytes to [`Self::require_memory`].
+    fn find_memory_account(&self, _max_bytes: u64) -> Result<Option<MemoryAccount>> {
+        Ok(MemoryAccount::find_current())
     }
 
     /// Reports that the task advanced, and fails if the attempt was cancelled. Call it at least

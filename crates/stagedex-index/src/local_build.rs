@@ -48,7 +48,7 @@ impl TaskContext for LocalContext<'_> {
     }
 
     fn report_progress(&self) -> Result<()> {
-        memory::check_growth()
+        stagedex_core::check_job()
     }
 }
 

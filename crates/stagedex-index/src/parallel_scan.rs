@@ -1,13 +1,12 @@
 //! Divides a long scan among threads.
 
-use stagedex_core::memory::inherit_account;
-use stagedex_core::{Result, split_by_bytes};
+use stagedex_core::{Result, inherit_job, split_by_bytes};
 
 /// A thread is started only for this much work, in nanoseconds.
 const MIN_THREAD_NANOSECONDS: u64 = 2_000_000;
 
 /// Splits `items` into at most `thread_count` consecutive chunks of similar duration, and returns
-/// the result of `scan_chunk` for each. New threads inherit the priority and memory account of the calling one.
+/// the result of `scan_chunk` for each. New threads inherit the priority and the job of the calling one.
 pub fn scan_in_parallel<T: Sync, R: Send>(
     items: &[T],
     thread_count: usize,
@@ -23,7 +22,7 @@ pub fn scan_in_parallel<T: Sync, R: Send>(
     let scan_chunk = &scan_chunk;
     std::thread::scope(|scope| {
         let threads: Vec<_> = chunks
-            .map(|chunk| scope.spawn(inherit_account(move || scan_chunk(chunk))))
+            .map(|chunk| scope.spawn(inherit_job(move || scan_chunk(chunk))))
             .collect();
         let results = threads.into_iter().map(|thread| {
             thread

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
 use stagedex_core::memory::MemoryPool;
 use stagedex_core::timing::{TimePart, TimeParts};
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Cancellation, Error, ErrorKind, Result};
 use stagedex_search::{
     Consistency, OutputFormat, Query, QueryOutput, QueryRequest, SharedProfile, Step,
     VerifyRequest, VerifyResponse,
@@ -353,12 +353,17 @@ impl QueryEngine {
             } else {
                 // A merge costs no more than the task whose results it merges.
                 task_cost.holds_input = !state.lock().1.is_empty();
+                // A step consumes its input, so it cannot restart after a cheap job's CPU budget.
+                let interest = Arc::new(());
                 let job = session.run_job(task_cost, |permit| {
-                    let state = state.clone();
-                    self.0
-                        .backend
-                        .pools
-                        .run_job(permit, move |_| advance_query(&state))
+                    let (state, interest) = (state.clone(), Arc::downgrade(&interest));
+                    let cancellation = Cancellation::new(move || match interest.strong_count() {
+                        0 => Err(Error::unavailable("the query has ended")),
+                        _ => Ok(()),
+                    });
+                    self.0.backend.pools.run_job(permit, move |_| {
+                        cancellation.run_job(|| advance_query(&state))
+                    })
                 });
                 job.await?
             };

@@ -13,7 +13,7 @@ use arrow_json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncode
 use arrow_schema::{ArrowError, DataType, Field, FieldRef, TimeUnit};
 use serde::Serialize;
 use serde_json::Value;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, memory};
 
 use crate::input::is_64_bit_integer;
 
@@ -21,6 +21,11 @@ use crate::input::is_64_bit_integer;
 const EXACT_DIGIT_COUNT: u8 = 15;
 /// How `arrow_cast` formats a duration that is out of range.
 const INVALID_DURATION: &str = "<invalid>";
+
+/// A column whose text may be longer reserves its memory first.
+const MAX_UNRESERVED_BYTES: usize = 16 << 20;
+/// The length of `\u0000`.
+const MAX_ESCAPE_BYTES: usize = 6;
 
 /// The JSON text of each row of an array.
 ///
@@ -42,6 +47,9 @@ impl JsonColumn {
             .with_encoder_factory(Arc::new(ScalarEncoders));
         let mut encoder = make_encoder(&field, array, &options).map_err(Error::internal)?;
         let (mut text, mut offsets) = (Vec::new(), vec![0]);
+        if bound_json_bytes(array, |text| MAX_ESCAPE_BYTES * text.len()) > MAX_UNRESERVED_BYTES {
+            text = memory::try_allocate(bound_json_bytes(array, count_escaped_bytes))?;
+        }
         for row in 0..array.len() {
             encode_nullable(&mut encoder, row, &mut text);
             offsets.push(text.len());
@@ -57,6 +65,60 @@ impl JsonColumn {
     pub fn count_bytes(&self) -> usize {
         self.text.len()
     }
+}
+
+/// Returns about the greatest length of the JSON text of `array`, given that of a string.
+fn bound_json_bytes(array: &dyn Array, bound_string: fn(&str) -> usize) -> usize {
+    let bound_child = |child: &dyn Array| bound_json_bytes(child, bound_string);
+    let content_bytes = match array.data_type() {
+        DataType::Utf8View => array
+            .as_string_view()
+            .iter()
+            .flatten()
+            .map(bound_string)
+            .sum(),
+        DataType::Utf8 => array
+            .as_string::<i32>()
+            .iter()
+            .flatten()
+            .map(bound_string)
+            .sum(),
+        DataType::LargeUtf8 => array
+            .as_string::<i64>()
+            .iter()
+            .flatten()
+            .map(bound_string)
+            .sum(),
+        DataType::BinaryView => 2 * array.as_binary_view().total_bytes_len(),
+        DataType::List(_) => bound_child(array.as_list::<i32>().values()),
+        DataType::LargeList(_) => bound_child(array.as_list::<i64>().values()),
+        DataType::FixedSizeList(_, length) => {
+            // A null vector has elements too, but no text.
+            let row_bytes = bound_child(array.as_fixed_size_list().values()) / array.len().max(1);
+            row_bytes.max(*length as usize) * (array.len() - array.null_count())
+        }
+        DataType::Map(..) => bound_child(array.as_map().entries()),
+        DataType::Struct(fields) => {
+            let name_bytes: usize = fields.iter().map(|it| bound_string(it.name()) + 3).sum();
+            let columns = array.as_struct().columns().iter();
+            name_bytes * array.len() + columns.map(|it| bound_child(it)).sum::<usize>()
+        }
+        data_type => match data_type.primitive_width() {
+            Some(width) => (3 + usize::from(is_string(data_type))) * width * array.len(),
+            None => 2 * array.get_buffer_memory_size(),
+        },
+    };
+    content_bytes + "false,".len() * array.len()
+}
+
+/// Returns the length of `text` with the escape sequences of JSON.
+pub fn count_escaped_bytes(text: &str) -> usize {
+    let count_bytes = |byte| match byte {
+        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 2,
+        0..0x20 => MAX_ESCAPE_BYTES,
+        _ => 1,
+    };
+    text.bytes().map(count_bytes).sum()
 }
 
 /// Returns the value of each row of `array`, as [`JsonColumn`] encodes it.

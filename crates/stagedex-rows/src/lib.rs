@@ -26,6 +26,6 @@ pub use input::{
     InputSpool, MappedField, MappedType, Omissions, PartialRows, PartitionTypes, TableView,
     declare_schema, find_field_values, join_input_path, limit_decoder_memory, parse_column_type,
 };
-pub use json_output::{JsonColumn, convert_to_json};
+pub use json_output::{JsonColumn, convert_to_json, count_escaped_bytes};
 pub use name_order::{create_sort_keys, is_order_unambiguous, sort_by_name};
 pub use stored_dates::{check_stored_dates, list_unchecked_date_columns};

@@ -9,12 +9,13 @@
 //! values have most rows. Later windows then exclude them, and continue the ranks after that window's last.
 
 use foldhash::{HashMap, HashSet};
-use stagedex_core::{Error, Result, RowAddress};
+use stagedex_core::{Error, Result, RowAddress, memory, record_steps};
 use stagedex_index::Hit;
 use stagedex_scalar::{Value, ValueType};
 use stagedex_table::Manifest;
 
 use crate::api::{MAX_CANDIDATE_COUNT, QueryRequest};
+use crate::collector::count_value_bytes;
 use crate::pages::WINDOW_GROWTH_FACTOR;
 use crate::plan::{LookupResults, Plan};
 
@@ -89,6 +90,9 @@ impl CollapseWindows {
             && !self.has_exact_ranks()
             && !self.listed_values.is_empty()
         {
+            // Each value becomes the start and the end of a range.
+            let value_bytes: usize = self.listed_values.iter().map(count_value_bytes).sum();
+            memory::try_grow(3 * value_bytes as u64)?;
             let filter = plan.source.filter.get_or_insert_default();
             filter.exclude_values(&self.column, self.listed_values.iter().cloned());
         } else if plan.collectors.has_order()
@@ -122,14 +126,18 @@ impl CollapseWindows {
         let (is_exhausted, mut values) =
             (hits.len() < self.window_length, HashMap::from_iter(values));
         let previous_length = self.list.len();
-        self.list.extend(
-            hits.into_iter()
-                .filter(|hit| match values.get(&hit.address) {
-                    Some(value) if self.listed_values.contains(value) => false,
-                    Some(value) => self.listed_values.insert(value.clone()),
-                    None => self.listed_null_rows.insert(hit.address),
-                }),
-        );
+        for hit in hits {
+            let value = values.get(&hit.address);
+            record_steps(value.map_or(1, count_value_bytes))?;
+            let is_first_row = match value {
+                Some(value) if self.listed_values.contains(value) => false,
+                Some(value) => self.listed_values.insert(value.clone()),
+                None => self.listed_null_rows.insert(hit.address),
+            };
+            if is_first_row {
+                self.list.push(hit);
+            }
+        }
         if is_exhausted || self.list.len() >= self.page_end {
             let list = self.list.drain(..).take(self.page_end);
             let mut page = Vec::from_iter(list.skip(self.offset));

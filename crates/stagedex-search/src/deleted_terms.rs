@@ -10,7 +10,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use stagedex_cache::{Cache, Pin, StoreAccess};
-use stagedex_core::{Cancellation, Fragment, IndexKind, IndexSpec, Result, Schema, Segment};
+use stagedex_core::{
+    Cancellation, Fragment, IndexKind, IndexSpec, Result, Schema, Segment, memory,
+};
 use stagedex_index::{
     FileAccess, IndexType, SearchContext, SharedObject, compute_object_key, get_deletion_key,
     get_file_key,
@@ -191,7 +193,7 @@ impl DeletedTerms {
             let terms = Arc::new(Self {
                 fragments: fragments.clone(),
                 offsets,
-                layers: add_layer(base.map_or(&[], |base| &base.layers), counts),
+                layers: add_layer(base.map_or(&[], |base| &base.layers), counts)?,
             });
             let mut history = history.0.lock();
             history.push_front(Arc::downgrade(&terms));
@@ -288,18 +290,22 @@ impl DeletedTerms {
 }
 
 /// Returns `layers` and `counts`, merged so that their number is logarithmic in their size.
-fn add_layer(mut layers: &[Arc<TermCounts>], mut counts: TermCounts) -> Vec<Arc<TermCounts>> {
+fn add_layer(
+    mut layers: &[Arc<TermCounts>],
+    mut counts: TermCounts,
+) -> Result<Vec<Arc<TermCounts>>> {
     if counts.is_empty() {
-        return layers.to_vec();
+        return Ok(layers.to_vec());
     }
     while let [older @ .., newest] = layers
         && newest.count_bytes() < LAYER_GROWTH * counts.count_bytes()
     {
+        memory::try_grow(newest.count_bytes())?;
         let newer = std::mem::replace(&mut counts, TermCounts::clone(newest));
-        counts += &newer;
+        counts.add_counts(&newer)?;
         layers = older;
     }
-    [layers, &[Arc::new(counts)]].concat()
+    Ok([layers, &[Arc::new(counts)]].concat())
 }
 
 /// What a node needs to load the [`DeletedTerms`] of one segment.

@@ -98,7 +98,7 @@ impl Ranking {
             self.hit_codes.extend(candidates.hit_codes);
             self.factors.extend(candidates.factors);
             estimates.extend(candidates.estimates);
-            self.collected.add_results(candidates.collected);
+            self.collected.add_results(candidates.collected)?;
             self.text.add_candidates(candidates.text);
         }
         if let Some(options) = self

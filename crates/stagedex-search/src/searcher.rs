@@ -76,6 +76,7 @@ impl Searcher {
         job: &Job<'_>,
     ) -> Result<ShardResult> {
         let state = JobState::new(&self.cache, job.cancellation);
-        shard::run_task(snapshot, task, shard_indexes, job, &state)
+        job.cancellation
+            .run_job(|| shard::run_task(snapshot, task, shard_indexes, job, &state))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stagedex_core::{IndexKind, Result};
+use stagedex_core::{IndexKind, Result, memory, record_steps};
 use stagedex_index::SearchContext;
 
 use crate::definition::TextDefinition;
@@ -14,8 +14,11 @@ pub struct Highlighter<'a> {
     tokenizer: Tokenizer,
 }
 
-/// The index of a term of the query and its position, and its code points.
-type Occurrence = ((usize, u32), Range<u32>);
+/// The work to look up one token of a phrase.
+const LOOKUP_STEP_COUNT: usize = 16;
+
+/// A position and the index of a term of the query, and the token's code points.
+type Occurrence = ((u32, u32), Range<u32>);
 
 impl<'a> Highlighter<'a> {
     /// `query` is one for the text index `index`.
@@ -31,21 +34,28 @@ impl<'a> Highlighter<'a> {
         context: &dyn SearchContext,
     ) -> Result<Vec<[u32; 2]>> {
         context.check_cancellation()?;
-        let copy_count = if text.is_ascii() { 1 } else { 16 };
-        context.try_grow(copy_count * text.len() as u64)?;
-        let (terms, mut occurrences) = (&self.query.terms, Vec::new());
+        let (terms, has_phrases) = (&self.query.terms, !self.query.phrases.is_empty());
+        let (mut ranges, mut occurrences) = (Vec::new(), Vec::new());
         self.tokenizer
             .visit_located_tokens(text, &mut |token, range| {
-                if let Ok(term_index) = terms.binary_search_by_key(&token.term, String::as_str)
-                    && find_skip_term(token.term.as_bytes()).is_none()
-                {
-                    occurrences.push(((term_index, token.position), range));
+                let Ok(term_index) = terms.binary_search_by_key(&token.term, String::as_str) else {
+                    return Ok(());
+                };
+                if find_skip_term(token.term.as_bytes()).is_some() {
+                    return Ok(());
                 }
-            });
-        if !self.query.phrases.is_empty() {
-            occurrences = self.select_phrases(occurrences, context)?;
+                if !has_phrases {
+                    return add_range(&mut ranges, &range);
+                }
+                memory::try_reserve(&mut occurrences, 1)?;
+                occurrences.push(((token.position, term_index as u32), range));
+                Ok(())
+            })?;
+        if has_phrases {
+            for (_, range) in &self.select_phrases(occurrences)? {
+                add_range(&mut ranges, range)?;
+            }
         }
-        let mut ranges = Vec::from_iter(occurrences.into_iter().map(|(_, it)| [it.start, it.end]));
         ranges.sort_unstable();
         ranges.dedup_by(|later, earlier| {
             let is_joined = later[0] <= earlier[1];
@@ -58,29 +68,30 @@ impl<'a> Highlighter<'a> {
     }
 
     /// Keeps the `occurrences` that belong to an occurrence of a phrase.
-    fn select_phrases(
-        &self,
-        mut occurrences: Vec<Occurrence>,
-        context: &dyn SearchContext,
-    ) -> Result<Vec<Occurrence>> {
-        occurrences.sort_unstable_by_key(|&(key, _)| key);
-        let mut is_selected = vec![false; occurrences.len()];
-        for &((first_term_index, start), _) in &occurrences {
-            context.check_cancellation()?;
+    fn select_phrases(&self, mut occurrences: Vec<Occurrence>) -> Result<Vec<Occurrence>> {
+        // The positions already ascend.
+        for group in occurrences.chunk_by_mut(|left, right| left.0.0 == right.0.0) {
+            group.sort_unstable_by_key(|&(key, _)| key);
+        }
+        let mut is_selected = memory::try_allocate(occurrences.len())?;
+        is_selected.resize(occurrences.len(), false);
+        for &((start, first_term_index), _) in &occurrences {
+            record_steps(self.query.phrases.len())?;
             for tokens in &self.query.phrases {
                 let list_terms = |token: &PhraseToken| {
                     [token.term_index]
                         .into_iter()
                         .chain(token.alternative_index)
                 };
-                if !list_terms(&tokens[0]).any(|index| index == first_term_index) {
+                if !list_terms(&tokens[0]).any(|index| index == first_term_index as usize) {
                     continue;
                 }
+                record_steps(tokens.len() * LOOKUP_STEP_COUNT)?;
                 let find_token = |token: &PhraseToken| {
                     let position = start.checked_add(token.position - tokens[0].position)?;
                     list_terms(token).find_map(|index| {
                         occurrences
-                            .binary_search_by_key(&(index, position), |it| it.0)
+                            .binary_search_by_key(&(position, index as u32), |it| it.0)
                             .ok()
                     })
                 };
@@ -95,4 +106,18 @@ impl<'a> Highlighter<'a> {
         occurrences.retain(|_| is_selected.next() == Some(true));
         Ok(occurrences)
     }
+}
+
+/// Appends `range`, or joins it to the last of `ranges`.
+fn add_range(ranges: &mut Vec<[u32; 2]>, range: &Range<u32>) -> Result<()> {
+    match ranges.last_mut() {
+        Some([start, end]) if range.start <= *end && *start <= range.end => {
+            (*start, *end) = (range.start.min(*start), range.end.max(*end));
+        }
+        _ => {
+            memory::try_reserve(ranges, 1)?;
+            ranges.push([range.start, range.end]);
+        }
+    }
+    Ok(())
 }

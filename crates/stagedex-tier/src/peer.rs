@@ -243,23 +243,22 @@ impl Peer {
         let NodeAddress {
             url, instance_id, ..
         } = &self.address;
-        let message = codec::encode(&(instance_id, request));
+        let message = codec::try_encode(&(instance_id, request))?;
         let response = self.transport.send_request(url, message, is_large).await;
-        // This node's lack of memory for the response, or for its decoded copy, is no fault of the peer.
-        match &response {
-            Ok(message) => memory::try_grow(message.len() as u64)?,
-            Err(error) if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::TooLarge) => {
-                return Err(error.clone());
-            }
-            Err(_) => {}
-        }
         let response = response.and_then(|response| {
             let report_restart = || {
                 self.state.lock().is_replaced = true;
                 Error::unavailable(format!("query node {url} has restarted"))
             };
-            codec::decode::<Option<Result<T>>>(&response)?.ok_or_else(report_restart)
+            memory::try_grow(response.len() as u64)?;
+            codec::try_decode::<Option<Result<T>>>(&response)?.ok_or_else(report_restart)
         });
+        // This node's lack of memory for the response, or for its decoded copy, is no fault of the peer.
+        if let Err(error) = &response
+            && matches!(error.kind, ErrorKind::Overloaded | ErrorKind::TooLarge)
+        {
+            return Err(error.clone());
+        }
         let (mut state, now) = (self.state.lock(), self.environment.now());
         state.has_connection_failed = response.is_err();
         if response.is_ok() {

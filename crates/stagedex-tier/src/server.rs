@@ -296,7 +296,7 @@ impl<B: Backend> Node<B> {
             permit: OnceCell::new(),
             times: Mutex::default(),
         };
-        let task = codec::decode(&request.task)?;
+        let task = codec::try_decode(&request.task)?;
         let run = pin!(session.run_locally(&task, &request.shard_indexes, request.cost, is_forced));
         let result = self.environment().timeout(request.timeout, run).await;
         let result = result.ok_or_else(|| Error::unavailable("the query exceeded timeout_ms"))?;

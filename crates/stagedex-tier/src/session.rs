@@ -55,7 +55,7 @@ pub struct SessionTimes {
 /// A task, and what all its attempts share.
 struct Call<B: Backend> {
     task: Arc<B::Task>,
-    encoded_task: OnceLock<Bytes>,
+    encoded_task: OnceLock<Result<Bytes>>,
     cost: Cost,
     latencies: GroupLatencies,
     start_time: Duration,
@@ -428,7 +428,10 @@ impl<B: Backend> Session<B> {
         shard_indexes: &[u32],
     ) -> Result<(B::TaskResult, TimeParts)> {
         let peer = &attempt.peer;
-        let task = call.encoded_task.get_or_init(|| codec::encode(&*call.task));
+        let task = call
+            .encoded_task
+            .get_or_init(|| codec::try_encode(&*call.task));
+        let task = task.as_ref().map_err(Error::clone)?;
         let mut manifest = None;
         // The peer may lose the base of a delta, so the last request has the whole manifest.
         for uses_base in [true, false, false] {

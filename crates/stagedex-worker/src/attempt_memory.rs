@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use stagedex_core::memory::{MemoryAccount, MemoryPool};
 use stagedex_core::{Error, ErrorKind, Result};
 
 use crate::memory::{MIB, MemoryBudget, Reservation};
@@ -80,6 +81,20 @@ impl AttemptMemory {
     pub fn check_task_bytes(&self, bytes: u64) -> Result<()> {
         let state = self.0.lock();
         state.check_total_bytes(bytes + state.overhead_bytes)
+    }
+
+    /// Returns an account with all of the worker's memory, unless the worker can hold `max_bytes` of the
+    /// task's own data. The attempt has then reserved the whole capacity, so no other one allocates.
+    pub fn create_account(&self, max_bytes: u64) -> Result<Option<MemoryAccount>> {
+        if self.check_task_bytes(max_bytes).is_ok() {
+            return Ok(None);
+        }
+        let state = self.0.lock();
+        // A coordinator's executor shares its process, whose other memory does not count.
+        let process_bytes = MemoryPool::get_allocated_bytes();
+        let other_bytes = process_bytes.saturating_sub(state.overhead_bytes);
+        let limit_bytes = state.get_budget()?.get_allocatable_bytes() + other_bytes;
+        Ok(Some(MemoryPool::create_exclusive_account(limit_bytes)))
     }
 
     /// Whether a reservation can cover `bytes` of the task's own data, beside the attempt's thread and

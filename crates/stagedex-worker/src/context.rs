@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use stagedex_build::{AttemptControl, AttemptTimes, INTERMEDIATE_FILE_PREFIX, Lease};
+use stagedex_core::memory::MemoryAccount;
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result, Schema, TaskOutput};
 use stagedex_index::{IndexType, RowSource, TaskContext};
 use stagedex_rows::RowReader;
@@ -308,6 +309,10 @@ impl TaskContext for AttemptContext<'_> {
 
     fn check_memory(&self, bytes: u64) -> Result<()> {
         self.files.memory.check_task_bytes(bytes)
+    }
+
+    fn find_memory_account(&self, max_bytes: u64) -> Result<Option<MemoryAccount>> {
+        self.files.memory.create_account(max_bytes)
     }
 
     fn report_progress(&self) -> Result<()> {

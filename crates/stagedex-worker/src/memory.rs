@@ -64,7 +64,12 @@ impl MemoryBudget {
 
     /// Returns what an attempt may use if it runs alone, and only the cache of checksums is kept.
     pub fn get_exclusive_bytes(&self) -> u64 {
-        self.limit_bytes - BASE_MEMORY_BYTES - self.limit_bytes / CACHE_DIVISOR
+        self.get_allocatable_bytes() - self.limit_bytes / CACHE_DIVISOR
+    }
+
+    /// Returns what the attempts and the caches may allocate together.
+    pub fn get_allocatable_bytes(&self) -> u64 {
+        self.limit_bytes - BASE_MEMORY_BYTES
     }
 
     /// Waits until `bytes` are free. More than the capacity reserves all of it.
@@ -127,8 +132,9 @@ impl MemoryBudget {
 }
 
 /// Makes the allocator keep freed memory for `retention_time` if the process is within
-/// `max_resident_bytes`, and otherwise return it to the kernel at once, until the next call.
-pub fn limit_retained_memory(max_resident_bytes: u64, retention_time: Duration) {
+/// `max_resident_bytes`, and otherwise return it to the kernel at once, until the next call. In the
+/// second case it returns the resident size that remains.
+pub fn limit_retained_memory(max_resident_bytes: u64, retention_time: Duration) -> Option<u64> {
     let has_room = read_resident_sizes().is_some_and(|[bytes, _]| bytes <= max_resident_bytes);
     let delay = if has_room {
         retention_time.as_millis()
@@ -136,9 +142,11 @@ pub fn limit_retained_memory(max_resident_bytes: u64, retention_time: Duration) 
         0
     };
     mimalloc::option_set(sys::mi_option_purge_delay, delay as _);
-    if !has_room {
-        mimalloc::collect(true);
+    if has_room {
+        return None;
     }
+    mimalloc::collect(true);
+    read_resident_sizes().map(|[bytes, _]| bytes)
 }
 
 /// Returns the resident size without mapped files, or `None` without `/proc`. If that exceeds

@@ -28,6 +28,9 @@ WORKER_MEMORY_MIB = 256
 JOB_PROGRESS_TIMEOUT = 30 + HANG_TIMEOUT
 # A delete waits for up to 60 s in its queue.
 DELETE_TIMEOUT = 60 + HANG_TIMEOUT
+# For requests whose time depends on the machine's load. It only ends one that hangs.
+LONG_TIMEOUT = 900
+LONG_TIMEOUT_FIELD = {"timeout_ms": LONG_TIMEOUT * 1000}
 ACCEPT_ARROW = {"Accept": ARROW_MEDIA_TYPE}
 
 
@@ -225,6 +228,55 @@ def assert_concurrent_queries_stay_within_the_limit(testbed, node, query):
     assert_within_memory_limit(node, 15)
 
 
+def send_long_query(node, **fields):
+    query = fields | {"consistency": "strong"} | LONG_TIMEOUT_FIELD
+    return node.send_post("query", query, timeout=LONG_TIMEOUT)
+
+
+def measure_working_bytes(node):
+    return node.sum_metric("memory_used_bytes") - node.sum_metric("cache_memory_bytes")
+
+
+def test_large_results_of_peers_leave_no_memory_in_use(testbed):
+    table = testbed.start_coordinator().create_table(replica_count=1)
+    testbed.start_worker()
+    for index, keys in enumerate(np.split(np.arange(150_000), 3)):
+        table.add(pa.table({"id": keys, "url": create_strings(len(keys), 1000, index)}))
+    table.create_index(ScalarIndex("id"), shard_count=3).wait()
+    nodes = [testbed.start_query_node(memory_limit_mib=MIN_NODE_MEMORY_MIB) for _ in range(3)]
+
+    def has_received_facet():
+        request_count = nodes[1].sum_metric("peer_requests_total")
+        send_long_query(nodes[1], limit=0, facets=[{"column": "url"}]).require_success()
+        return nodes[1].sum_metric("peer_requests_total") > request_count
+
+    wait_for("a facet from the peers", has_received_facet, LONG_TIMEOUT)
+    for node in nodes:
+        assert_within_memory_limit(node)
+        assert poll_until(lambda node=node: measure_working_bytes(node) < 32 << 20, 120)
+
+
+def test_prefix_of_many_terms_in_many_columns_stays_within_the_limit(testbed, small_node):
+    row_count, empty_names = 600_000, [f"note{index}" for index in range(47)]
+    columns = {name: pa.nulls(row_count, pa.string()) for name in empty_names}
+    numbers = [f"s{key:012}" for key in range(row_count)]
+    table = testbed.coordinator.create_table(
+        pa.table({"id": range(row_count), "sku": numbers} | columns)
+    )
+    table.create_index(TextIndex(["sku", *empty_names], name="words")).wait()
+    response = send_long_query(small_node, text="s0", prefix=True)
+    assert_within_memory_limit(small_node)
+    assert response.status in (200, 413)
+
+
+def test_highlights_of_a_row_with_millions_of_matches_stay_within_the_limit(testbed, small_node):
+    rows = pa.table({"id": [1], "body": ["matrix " + "0 " * 7_000_000]})
+    testbed.coordinator.create_table(rows, TextIndex("body"))
+    response = send_long_query(small_node, text="matrix 0", highlight=["body"])
+    assert_within_memory_limit(small_node)
+    assert len(response.require_success()["highlights"][0]["body"]) == 7_000_001
+
+
 def create_long_rows(testbed, row_count, length=4200):
     table = testbed.coordinator.create_table()
     for first_key in range(0, row_count, 10_000):
@@ -234,9 +286,10 @@ def create_long_rows(testbed, row_count, length=4200):
 
 def test_concurrent_oversized_responses_stay_within_the_limit(testbed, small_node):
     create_long_rows(testbed, 40_000)
-    query = {"limit": 32_000, "columns": ["body"], "consistency": "strong"}
+    query = {"limit": 32_000, "columns": ["body"], "consistency": "strong"} | LONG_TIMEOUT_FIELD
+    options = {"headers": ACCEPT_ARROW, "timeout": LONG_TIMEOUT}
     statuses = run_concurrently(
-        lambda _: small_node.send_post("query", query, headers=ACCEPT_ARROW).status, range(12)
+        lambda _: small_node.send_post("query", query, **options).status, range(12)
     )
     assert_within_memory_limit(small_node)
     assert 200 in statuses
@@ -490,6 +543,25 @@ def create_table_with_long_words(testbed):
 def test_ngram_row_that_fits_its_worker_is_indexed(testbed, small_worker):
     table = create_table_with_long_words(testbed)
     job = table.create_index(TextIndex("body", tokenizer="ngram4"))
+    assert_job_ends_within_memory_limit(job, small_worker)
+
+
+def test_text_row_whose_vocabulary_has_just_doubled_stays_within_the_limit(testbed):
+    testbed.start_coordinator()
+    worker = testbed.start_worker(memory_limit_mib=435)
+    job = create_table_with_long_words(testbed).create_index(TextIndex("body", tokenizer="ngram5"))
+    assert_job_ends_within_memory_limit(job, worker, may_fail=True)
+
+
+def create_han_row(text_mib, alphabet_size):
+    generator, character_count = np.random.default_rng(0), (text_mib << 20) // 3
+    code_points = generator.integers(0x4E00, 0x4E00 + alphabet_size, character_count, "<u4")
+    return pa.table({"id": [1], "body": [code_points.tobytes().decode("utf-32-le")]})
+
+
+def test_chinese_row_that_fits_its_worker_is_indexed(testbed, small_worker):
+    table = testbed.coordinator.create_table(create_han_row(14, 30))
+    job = table.create_index(TextIndex("body", tokenizer="chinese"))
     assert_job_ends_within_memory_limit(job, small_worker)
 
 

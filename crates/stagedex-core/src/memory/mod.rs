@@ -30,6 +30,31 @@ pub fn try_grow(additional_bytes: u64) -> Result<()> {
     allocator::with_account(|account| account.try_grow(additional_bytes)).unwrap_or(Ok(()))
 }
 
+/// Like [`Vec::reserve`], but fails if the current job may not have that memory.
+#[inline]
+pub fn try_reserve<T>(values: &mut Vec<T>, additional_count: usize) -> Result<()> {
+    if additional_count <= values.capacity() - values.len() {
+        return Ok(());
+    }
+    grow_vector(values, additional_count)
+}
+
+#[cold]
+fn grow_vector<T>(values: &mut Vec<T>, additional_count: usize) -> Result<()> {
+    let capacity = (values.len() + additional_count).max(2 * values.capacity());
+    // While the values are copied, they are resident twice.
+    let added_count = (capacity - values.capacity()).max(values.len());
+    try_grow((added_count * size_of::<T>()) as u64)?;
+    values.reserve(additional_count);
+    Ok(())
+}
+
+/// Like [`Vec::with_capacity`], but fails if the current job may not have that memory.
+pub fn try_allocate<T>(capacity: usize) -> Result<Vec<T>> {
+    try_grow((capacity * size_of::<T>()) as u64)?;
+    Ok(Vec::with_capacity(capacity))
+}
+
 /// Fails if the current job has allocated more than the pool has room for.
 #[inline]
 pub fn check_growth() -> Result<()> {

@@ -34,10 +34,13 @@ type Reclaimer = Box<dyn Fn(u64) + Send + Sync>;
 #[derive(Default)]
 struct Shared {
     limit_bytes: i64,
+    headroom_unit_bytes: i64,
     /// What all accounts hold or have reserved.
     job_bytes: AtomicI64,
     /// What is reserved and not yet allocated.
     reserved_bytes: AtomicI64,
+    /// See [`MemoryPool::record_overhead`].
+    overhead_bytes: AtomicI64,
     refusal_count: AtomicU64,
     job_count: AtomicU64,
     claims: Claims,
@@ -103,10 +106,21 @@ impl fmt::Debug for MemoryPool {
 
 impl MemoryPool {
     pub fn new(limit_bytes: u64) -> Self {
+        let limit_bytes = Self::clamp_size(limit_bytes);
         Self(Arc::new(Shared {
-            limit_bytes: Self::clamp_size(limit_bytes),
+            limit_bytes,
+            headroom_unit_bytes: MAX_HEADROOM_UNIT_BYTES.min(limit_bytes / HEADROOM_UNIT_DIVISOR),
             ..Shared::default()
         }))
+    }
+
+    /// Returns the account of the only job of the process, which leaves no headroom below `limit_bytes`.
+    pub fn create_exclusive_account(limit_bytes: u64) -> MemoryAccount {
+        let shared = Shared {
+            limit_bytes: Self::clamp_size(limit_bytes),
+            ..Shared::default()
+        };
+        Self(Arc::new(shared)).create_account()
     }
 
     pub fn get_limit_bytes(&self) -> u64 {
@@ -115,7 +129,7 @@ impl MemoryPool {
 
     pub fn get_statistics(&self) -> MemoryStatistics {
         MemoryStatistics {
-            used_bytes: self.get_used_bytes().max(0) as u64,
+            used_bytes: (self.get_used_bytes() - self.0.overhead_bytes.load(Relaxed)).max(0) as u64,
             job_bytes: self.0.job_bytes.load(Relaxed) as u64,
             refusal_count: self.0.refusal_count.load(Relaxed),
         }
@@ -125,6 +139,21 @@ impl MemoryPool {
     /// order of these calls, on the job's thread.
     pub fn add_reclaimer(&self, reclaim_bytes: impl Fn(u64) + Send + Sync + 'static) {
         self.0.reclaimers.write().push(Box::new(reclaim_bytes));
+    }
+
+    /// Returns what the process has allocated, without reservations.
+    pub fn get_allocated_bytes() -> u64 {
+        allocator::get_allocated_bytes().max(0) as u64
+    }
+
+    /// Lowers the limit by `overhead_bytes`, which are resident but not allocated, until the next call.
+    /// It reclaims at once what no longer fits.
+    pub fn record_overhead(&self, overhead_bytes: u64) {
+        let overhead_bytes = Self::clamp_size(overhead_bytes);
+        self.0.overhead_bytes.store(overhead_bytes, Relaxed);
+        if overhead_bytes > 0 {
+            self.reclaim_memory(0, 0);
+        }
     }
 
     /// Returns the account of a job that starts at once, and that its caller does not restart.
@@ -219,7 +248,7 @@ impl MemoryPool {
 
     /// Whether `size_bytes` fit beside what is allocated, whatever is reserved.
     pub(super) fn can_allocate(&self, size_bytes: i64) -> bool {
-        allocator::get_allocated_bytes() + size_bytes <= self.0.limit_bytes
+        self.get_resident_bytes() + size_bytes <= self.0.limit_bytes
     }
 
     /// Decides whether a job may have `size_bytes`, of which the pool lacks only `uncharged_bytes`.
@@ -307,15 +336,18 @@ impl MemoryPool {
         size_bytes >= MIN_OVERSIZED_BYTES.min(self.0.limit_bytes / MIN_OVERSIZED_DIVISOR)
     }
 
+    fn get_resident_bytes(&self) -> i64 {
+        allocator::get_allocated_bytes() + self.0.overhead_bytes.load(Relaxed)
+    }
+
     fn get_used_bytes(&self) -> i64 {
-        allocator::get_allocated_bytes() + self.0.reserved_bytes.load(Relaxed)
+        self.get_resident_bytes() + self.0.reserved_bytes.load(Relaxed)
     }
 
     /// Tries to free `additional_bytes`, and the headroom of a job of `size_bytes`. Returns the bytes
     /// that are still missing, if positive.
     fn reclaim_memory(&self, size_bytes: i64, additional_bytes: i64) -> i64 {
-        let limit_bytes = self.0.limit_bytes;
-        let unit_bytes = MAX_HEADROOM_UNIT_BYTES.min(limit_bytes / HEADROOM_UNIT_DIVISOR);
+        let (limit_bytes, unit_bytes) = (self.0.limit_bytes, self.0.headroom_unit_bytes);
         let unit_count = (size_bytes as u64 / allocator::BATCH_BYTES).max(1).ilog2();
         let max_used_bytes = limit_bytes - i64::from(unit_count) * unit_bytes - additional_bytes;
         let mut missing_bytes = self.get_used_bytes() - max_used_bytes;

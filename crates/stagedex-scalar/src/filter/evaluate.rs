@@ -32,7 +32,7 @@ impl Predicate {
             }
             _ => {
                 let arrays = Vec::from_iter(self.get_own_columns().iter().map(|&it| &arrays[it]));
-                Ok(&rows & &self.test_arrays(&arrays, &rows, &|| Ok(()))?)
+                Ok(&rows & &self.test_arrays(&arrays, &rows, &stagedex_core::check_job)?)
             }
         }
     }

@@ -27,7 +27,7 @@ pub(crate) struct Pattern {
     tokens: Vec<Token>,
     ignores_case: bool,
     is_negated: bool,
-    /// Compiled at the first match, since the node that parses a filter may never evaluate it.
+    /// Compiled on demand, since the node that parses a filter may never evaluate it.
     #[serde(skip)]
     regex: OnceLock<Result<Regex>>,
 }
@@ -86,6 +86,10 @@ impl Pattern {
 
     fn get_regex(&self) -> &Result<Regex> {
         self.regex.get_or_init(|| self.compile_regex())
+    }
+
+    pub fn precompile_regex(&self) {
+        self.get_regex();
     }
 
     /// Whether [`Self::match_short_text`] may get texts of up to `max_length` bytes.

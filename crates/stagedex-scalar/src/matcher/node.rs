@@ -209,6 +209,11 @@ struct NodeBuilder<'a> {
 
 impl<'a> NodeBuilder<'a> {
     fn convert_predicate(&mut self, predicate: &'a Predicate) -> Result<(Node<'a>, RowCounts)> {
+        // The test of a row cannot fail, and compiling a pattern can take 10 ms and 1 MiB.
+        if let Predicate::Column(_, Test::Like(pattern)) = predicate {
+            self.sources.context.check_cancellation()?;
+            pattern.precompile_regex();
+        }
         if let Predicate::Column(index, _) = predicate
             && let Some(test) = self.tests[*index].next()
         {

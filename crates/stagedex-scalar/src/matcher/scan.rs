@@ -7,7 +7,7 @@ use std::ops::Range;
 use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
 use roaring::RoaringBitmap;
-use stagedex_core::{FragmentId, FragmentSlice, Result, RowAddress};
+use stagedex_core::{FragmentId, FragmentSlice, Result, RowAddress, record_steps};
 use stagedex_index::RowSource;
 
 use super::Matcher;
@@ -112,6 +112,7 @@ impl Batch<'_> {
         }
         let mut bytes = vec![0u8; rows.len().div_ceil(8)];
         for row in rows.set_indices() {
+            record_steps(CODES_PER_ROW_TEST)?;
             let truth = node.classify_row(self.position, self.get_address(row));
             bytes[row / 8] |= u8::from(truth == Truth::True) << (row % 8);
         }

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
-use stagedex_core::{Error, Result, Schema};
+use stagedex_core::{
+    ColumnType, Error, Result, Schema, check_job, memory, record_steps, split_by_bytes,
+};
 use stagedex_index::SearchContext;
 use stagedex_rows::convert_to_json;
 use stagedex_scalar::{ColumnValues, Literal, NULL_CODE, Value, ValueType};
 
 use super::column_reader::{ColumnReader, ValueBatch, ValueCollector};
 use super::row_collector::{RowCollector, ShardRows};
+use super::values::count_value_bytes;
 use crate::api::{FacetCount, FacetRequest};
 
 const DEFAULT_LIMIT: u32 = 10;
@@ -19,6 +22,10 @@ const DEFAULT_LIMIT: u32 = 10;
 const MAX_VALUE_COUNT: usize = 1_000_000;
 /// Codes up to this are counted in an array.
 const MAX_DENSE_CODE: u64 = 1 << 18;
+
+/// Values are converted to JSON in batches of this size, through a clone, an array and JSON text.
+const CONVERSION_BATCH_BYTES: u64 = 1 << 20;
+const CONVERSION_COPY_COUNT: u64 = 4;
 
 /// The counts of values, or of the indexes of ranges. Until they are finished, an entry may repeat.
 pub(super) type FacetCounts = Vec<(Value<'static>, u64)>;
@@ -69,7 +76,7 @@ impl Facet {
 
     /// Sums the `counts` of all shards, and keeps the most frequent values in order.
     pub fn finish_counts(&self, counts: &mut FacetCounts) -> Result<()> {
-        *counts = Totals::from_counts(self, std::mem::take(counts))?.take_counts();
+        *counts = Totals::from_counts(self, std::mem::take(counts))?.take_counts()?;
         if self.bounds.is_none() {
             let compare = |a: &(Value<'_>, u64), b: &(Value<'_>, u64)| {
                 b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0))
@@ -92,12 +99,31 @@ impl Facet {
         if let Some(bounds) = &request.bounds {
             return Ok(describe_ranges(bounds, counts));
         }
-        let (values, counts): (Vec<_>, Vec<_>) = counts.iter().cloned().unzip();
-        let array = ValueType::new(schema, &self.column)?.create_array(&values)?;
-        let entries = convert_to_json(&array)?.into_iter().zip(counts);
-        Ok(entries
-            .map(|(value, count)| FacetCount::Value { value, count })
-            .collect())
+        let (value_type, mut entries) = (ValueType::new(schema, &self.column)?, Vec::new());
+        let is_text = schema.find_column(&self.column)?.1.column_type == ColumnType::Text;
+        let count_bytes = |(value, _): &(Value<'_>, u64)| count_value_bytes(value) as u64;
+        for batch in split_by_bytes(counts, CONVERSION_BATCH_BYTES, count_bytes) {
+            check_job()?;
+            if let (true, [(Value::Text(text), count)]) = (is_text, batch) {
+                // The JSON text of a long string can have six times its size.
+                memory::try_grow(text.len() as u64)?;
+                let value = String::from_utf8_lossy(text).into();
+                entries.push(FacetCount::Value {
+                    value,
+                    count: *count,
+                });
+                continue;
+            }
+            memory::try_grow(CONVERSION_COPY_COUNT * batch.iter().map(count_bytes).sum::<u64>())?;
+            let (values, counts): (Vec<_>, Vec<_>) = batch.iter().cloned().unzip();
+            let values = convert_to_json(&value_type.create_array(&values)?)?.into_iter();
+            entries.extend(
+                values
+                    .zip(counts)
+                    .map(|(value, count)| FacetCount::Value { value, count }),
+            );
+        }
+        Ok(entries)
     }
 }
 
@@ -177,6 +203,7 @@ impl Totals {
     }
 
     fn add_count(&mut self, facet: &Facet, value: Value<'_>, count: u64) -> Result<()> {
+        record_steps(count_value_bytes(&value))?;
         let indexes: &HashMap<Value<'_>, usize> = &self.indexes;
         if let Some(&index) = indexes.get(&value) {
             self.counts[index] += count;
@@ -189,24 +216,21 @@ impl Totals {
             )));
         }
         if self.indexes.len() == self.indexes.capacity() {
-            stagedex_core::memory::try_grow(
-                (2 * self.indexes.len() * size_of::<(Value<'_>, usize)>()) as u64,
-            )?;
+            memory::try_grow((2 * self.indexes.len() * size_of::<(Value<'_>, usize)>()) as u64)?;
         }
         self.indexes.insert(value.into_owned(), self.counts.len());
         self.counts.push(count);
         Ok(())
     }
 
-    fn take_counts(&mut self) -> FacetCounts {
-        let entries = self.indexes.drain();
-        let mut entries: Vec<_> = entries.map(|(value, index)| (index, value)).collect();
-        // Attempts of a task must give the same message.
-        entries.sort_unstable_by_key(|&(index, _)| index);
-        entries
-            .into_iter()
-            .map(|(index, value)| (value, self.counts[index]))
-            .collect()
+    fn take_counts(&mut self) -> Result<FacetCounts> {
+        // Attempts of a task must give the same message, so the values keep their first order.
+        let mut entries = memory::try_allocate(self.counts.len())?;
+        entries.extend(self.counts.drain(..).map(|count| (Value::Number(0), count)));
+        for (value, index) in std::mem::take(&mut self.indexes) {
+            entries[index].0 = value;
+        }
+        Ok(entries)
     }
 }
 
@@ -325,7 +349,7 @@ impl ValueCollector for FacetCollector<'_> {
 
     fn finish_shard(&mut self) -> Result<()> {
         self.flush_codes()?;
-        *self.results = self.totals.take_counts();
+        *self.results = self.totals.take_counts()?;
         Ok(())
     }
 }

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 
 use foldhash::HashMap;
-use stagedex_core::{Result, RowAddress};
+use stagedex_core::{Result, RowAddress, memory, record_steps};
 use stagedex_index::Hit;
 use stagedex_scalar::RowSet;
 
@@ -98,7 +98,11 @@ impl<K: Clone + Ord> FirstRows<K> {
             Vec::from_iter(hits.filter_map(|hit| Some((keys.remove(&hit.address)?, hit))));
         if let Some(cutoff) = &self.cutoff {
             let hits = find_smallest_keys(shard, &self.tied_rows, self.row_count - earlier_count)?;
-            results.extend(hits.into_iter().map(|hit| (cutoff.clone(), hit)));
+            memory::try_reserve(&mut results, hits.len())?;
+            for hit in hits {
+                record_steps(1)?;
+                results.push((cutoff.clone(), hit));
+            }
         }
         Ok(results)
     }

@@ -13,7 +13,7 @@ mod row_collector;
 mod values;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Result, Schema};
+use stagedex_core::{Result, Schema, memory};
 use stagedex_index::Hit;
 
 use self::count::CountCollector;
@@ -23,7 +23,7 @@ pub(crate) use self::first_rows::FirstRows;
 pub(crate) use self::key_order::add_smallest_keys;
 use self::order::{Order, SortedHit};
 pub(crate) use self::row_collector::{RowCollector, ShardRows};
-pub(crate) use self::values::{RowValues, read_values};
+pub(crate) use self::values::{RowValues, count_value_bytes, read_values};
 use crate::api::{FacetCount, QueryRequest};
 
 /// The time to enumerate a match, and that to pass one of its values to a collector.
@@ -161,14 +161,17 @@ impl Collectors {
 }
 
 impl Collected {
-    pub fn add_results(&mut self, other: Self) {
+    pub fn add_results(&mut self, other: Self) -> Result<()> {
         self.match_count += other.match_count;
         let facet_count = self.facets.len().max(other.facets.len());
         self.facets.resize_with(facet_count, FacetCounts::default);
         for (counts, other_counts) in self.facets.iter_mut().zip(other.facets) {
+            memory::try_reserve(counts, other_counts.len())?;
             counts.extend(other_counts);
         }
+        memory::try_reserve(&mut self.sorted_hits, other.sorted_hits.len())?;
         self.sorted_hits.extend(other.sorted_hits);
+        Ok(())
     }
 
     pub fn count_facet_entries(&self) -> usize {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Result, RowAddress, Schema};
+use stagedex_core::{Result, RowAddress, Schema, record_steps};
 use stagedex_index::Hit;
 use stagedex_scalar::{ColumnValues, NULL_CODE, Value, ValueType};
 
@@ -13,6 +13,9 @@ use super::column_reader::{ColumnReader, ValueBatch, ValueCollector};
 use super::first_rows::FirstRows;
 use super::row_collector::{RowCollector, ShardRows};
 use crate::api::{MAX_SORT_COLUMN_COUNT, SortColumn};
+
+/// The work to decode and compare the values of one row.
+const ROW_STEP_COUNT: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Order {
@@ -191,6 +194,7 @@ impl ValueCollector for SortCollector<'_> {
         let (mut earlier_rows, mut tied_addresses, mut last_comparison) =
             (Vec::new(), Vec::new(), None);
         for index in self.preselect_rows(batch) {
+            record_steps(ROW_STEP_COUNT)?;
             let get_code = |column| {
                 batch
                     .columns

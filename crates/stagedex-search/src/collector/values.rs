@@ -1,6 +1,6 @@
 //! Reads the values of one column for some rows.
 
-use stagedex_core::{Result, RowAddress};
+use stagedex_core::{Result, RowAddress, memory, record_steps};
 use stagedex_scalar::Value;
 
 use super::column_reader::{ColumnReader, ValueBatch, ValueCollector};
@@ -8,6 +8,14 @@ use super::row_collector::{RowCollector, ShardRows};
 
 /// It omits the rows that are null.
 pub(crate) type RowValues = Vec<(RowAddress, Value<'static>)>;
+
+/// Returns the size of an owned copy of `value`.
+pub(crate) fn count_value_bytes(value: &Value<'_>) -> usize {
+    match value {
+        Value::Text(text) => size_of::<Value<'_>>() + text.len(),
+        Value::Number(_) => size_of::<Value<'_>>(),
+    }
+}
 
 /// Appends the values of the scalar `column` at those of the ascending `addresses` that are in `shard`.
 pub(crate) fn read_values(
@@ -31,19 +39,16 @@ pub(crate) fn read_values(
 impl ValueCollector for &mut RowValues {
     fn collect_values(&mut self, batch: &ValueBatch<'_>) -> Result<()> {
         let values = &batch.columns[0];
-        self.extend(
-            batch
-                .offsets
-                .iter()
-                .zip(batch.rows)
-                .filter_map(|(&offset, &row)| {
-                    let value = values.decode_value(values.get_code(row))?;
-                    Some((
-                        RowAddress::new(batch.fragment_id, offset),
-                        value.into_owned(),
-                    ))
-                }),
-        );
+        memory::try_reserve(self, batch.rows.len())?;
+        for (&offset, &row) in batch.offsets.iter().zip(batch.rows) {
+            if let Some(value) = values.decode_value(values.get_code(row)) {
+                record_steps(count_value_bytes(&value))?;
+                self.push((
+                    RowAddress::new(batch.fragment_id, offset),
+                    value.into_owned(),
+                ));
+            }
+        }
         Ok(())
     }
 

@@ -11,15 +11,20 @@ use arrow_ipc::writer::StreamWriter;
 use arrow_schema::{ArrowError, DataType, Field, SchemaRef};
 use arrow_select::interleave::interleave;
 use bytes::Bytes;
-use stagedex_core::{Error, Key, Result, Schema, memory, split_by_bytes};
+use stagedex_core::{Error, ErrorKind, Key, Result, Schema, memory, split_by_bytes};
 use stagedex_index::{Hit, get_arrow_type};
 use stagedex_rows::replace_view_types;
 
+use super::json::{count_json_bytes, write_json};
 use super::rows::{ResponseRows, Summary, ValueField};
 use crate::result_limit::count_key_bytes;
 
 /// The key of the schema metadata that holds the other fields of the response, as JSON.
 const METADATA_KEY: &str = "stagedex";
+/// Arrow's encoder of metadata panics once its buffer doubles beyond 2 GiB.
+const MAX_METADATA_BYTES: usize = 1 << 30;
+/// The encoder holds the metadata in a buffer that has doubled, and in a message.
+const METADATA_COPY_COUNT: u64 = 3;
 const BATCH_ROW_COUNT: usize = 2048;
 const BATCH_BYTES: u64 = 8 << 20;
 
@@ -68,7 +73,8 @@ pub(super) fn encode_response(
         .chain(value_field)
         .chain(rows.columns.iter().map(create_field));
     let fields = fields.collect::<Result<Vec<_>>>()?;
-    let summary = serde_json::to_string(summary).map_err(Error::internal)?;
+    let summary = encode_summary(summary)?;
+    let summary_bytes = summary.len() as u64;
     let metadata = HashMap::from([(METADATA_KEY.to_owned(), summary)]);
     let schema = Arc::new(arrow_schema::Schema::new_with_metadata(fields, metadata));
     let (mut parts, mut size_bytes) = (Vec::new(), count_key_bytes(rows.hits));
@@ -79,8 +85,23 @@ pub(super) fn encode_response(
         size_bytes += part.content.len() as u64;
         memory::check_growth()?;
     }
-    memory::try_grow(size_bytes + 2 * size_bytes.min(BATCH_BYTES))?;
+    memory::try_grow(
+        size_bytes + 2 * size_bytes.min(BATCH_BYTES) + METADATA_COPY_COUNT * summary_bytes,
+    )?;
     write_batches(&schema, rows, &parts, &rows.locate_hits()?).map_err(Error::internal)
+}
+
+fn encode_summary(summary: &Summary) -> Result<String> {
+    let length = count_json_bytes(summary);
+    if length > MAX_METADATA_BYTES {
+        let message = format!(
+            "facets and highlights hold {length} bytes; the limit in Arrow is {MAX_METADATA_BYTES}"
+        );
+        return Err(Error::new(ErrorKind::TooLarge, message));
+    }
+    let mut text = memory::try_allocate(length)?;
+    write_json(&mut text, summary);
+    String::from_utf8(text).map_err(Error::internal)
 }
 
 fn write_batches(

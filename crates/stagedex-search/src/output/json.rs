@@ -6,10 +6,62 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use stagedex_core::{Error, Key, Result, memory};
 use stagedex_index::Hit;
-use stagedex_rows::JsonColumn;
+use stagedex_rows::{JsonColumn, count_escaped_bytes};
 
 use super::rows::{ResponseRows, ValueField};
+use crate::api::QueryResponse;
 use crate::result_limit::count_key_bytes;
+
+impl QueryResponse {
+    /// Returns the body of the response. [`reserve_body`] has reserved its memory.
+    pub fn encode_json(mut self) -> Bytes {
+        if self.facets.is_some() || self.highlights.is_some() {
+            let mut body = Vec::with_capacity(count_json_bytes(&self));
+            write_json(&mut body, &self);
+            return body.into();
+        }
+        // The other fields are written around the rows, in their buffer, which saves a copy of those.
+        let rows = std::mem::take(&mut self.rows);
+        let summary = serde_json::to_string(&self).expect("a response has a JSON form");
+        // No earlier field is null, and quotes within strings are escaped.
+        let (prefix, suffix) = summary
+            .split_once(r#""rows":null"#)
+            .expect("the default of `rows` is null");
+        let mut body = String::from(Box::<str>::from(rows));
+        body.reserve_exact(summary.len());
+        body.insert_str(0, &format!(r#"{prefix}"rows":"#));
+        body.push_str(suffix);
+        body.into()
+    }
+}
+
+/// Reserves what [`QueryResponse::encode_json`] allocates beyond `freed_bytes`.
+pub(super) fn reserve_body(response: &QueryResponse, freed_bytes: usize) -> Result<()> {
+    if response.facets.is_none() && response.highlights.is_none() {
+        return Ok(());
+    }
+    memory::try_grow(count_json_bytes(response).saturating_sub(freed_bytes) as u64)
+}
+
+/// Returns the length of the JSON text of `value`.
+pub(super) fn count_json_bytes(value: &impl Serialize) -> usize {
+    struct ByteCounter(usize);
+
+    impl std::io::Write for ByteCounter {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut counter = ByteCounter(0);
+    serde_json::to_writer(&mut counter, value).expect("a response has a JSON form");
+    counter.0
+}
 
 /// Returns the `content` and the `offsets` of [`super::EncodedRows`].
 pub(super) fn encode_fields(
@@ -23,7 +75,7 @@ pub(super) fn encode_fields(
         length += row_count * label.len() + column.count_bytes();
         columns.push((label, column));
     }
-    let (mut text, mut offsets) = (Vec::with_capacity(length), vec![0]);
+    let (mut text, mut offsets) = (memory::try_allocate(length)?, vec![0]);
     for row in 0..row_count {
         for (label, column) in &columns {
             text.extend_from_slice(label);
@@ -75,20 +127,15 @@ pub(super) fn encode_objects(key_name: &str, rows: &ResponseRows<'_>) -> Result<
 
 /// Returns the number of bytes that escape sequences add to the keys of `hits`.
 fn count_escape_bytes(hits: &[Hit]) -> u64 {
-    let count_added_bytes = |byte| match byte {
-        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 1,
-        0..0x20 => 5,
-        _ => 0,
-    };
     let sizes = hits.iter().map(|hit| match &hit.key {
-        Key::Text(key) => key.bytes().map(count_added_bytes).sum::<u64>(),
+        Key::Text(key) => (count_escaped_bytes(key) - key.len()) as u64,
         Key::Signed(_) | Key::Unsigned(_) => 0,
     });
     sizes.sum()
 }
 
-fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
-    serde_json::to_writer(output, value).expect("numbers and strings have a JSON form");
+pub(crate) fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("the value has a JSON form");
 }
 
 /// Returns `"NAME":` after the character `prefix`.

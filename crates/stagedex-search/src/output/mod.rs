@@ -9,6 +9,7 @@ use arrow_array::ArrayRef;
 use serde::{Deserialize, Serialize};
 use stagedex_core::{Result, RowAddress, Schema, memory};
 
+pub(crate) use self::json::write_json;
 pub(crate) use self::rows::{EncodedRows, ResponseRows, Summary, ValueField};
 use crate::api::{ArrowQueryResponse, QueryResponse};
 
@@ -60,17 +61,22 @@ impl OutputFormat {
         rows: &ResponseRows<'_>,
     ) -> Result<QueryOutput> {
         Ok(match self {
-            Self::Json => QueryOutput::Json(QueryResponse {
-                version: summary.version,
-                indexes: summary.indexes,
-                staleness_ms: summary.staleness_ms,
-                flat_scan_row_count: summary.flat_scan_row_count,
-                rows: json::encode_objects(&schema.key, rows)?,
-                match_count: summary.match_count,
-                facets: summary.facets,
-                highlights: summary.highlights,
-                profile: summary.profile,
-            }),
+            Self::Json => {
+                let response = QueryResponse {
+                    version: summary.version,
+                    indexes: summary.indexes,
+                    staleness_ms: summary.staleness_ms,
+                    flat_scan_row_count: summary.flat_scan_row_count,
+                    rows: json::encode_objects(&schema.key, rows)?,
+                    match_count: summary.match_count,
+                    facets: summary.facets,
+                    highlights: summary.highlights,
+                    profile: summary.profile,
+                };
+                let part_bytes = rows.parts.iter().map(|part| part.content.len()).sum();
+                json::reserve_body(&response, part_bytes)?;
+                QueryOutput::Json(response)
+            }
             Self::Arrow => QueryOutput::Arrow(ArrowQueryResponse {
                 staleness_ms: summary.staleness_ms,
                 stream: arrow::encode_response(schema, &summary, rows)?,

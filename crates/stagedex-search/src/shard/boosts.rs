@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use stagedex_core::{Result, RowAddress};
+use stagedex_core::{Result, RowAddress, record_steps};
 use stagedex_index::{Hit, SearchContext};
 use stagedex_scalar::{LoadedColumn, RowSet};
 use stagedex_text::RowBoost;
@@ -17,6 +17,9 @@ use crate::snapshot::ShardView;
 
 /// A query without a ranking computes the factors of about this many rows at once.
 const BATCH_ROW_COUNT: usize = 1 << 14;
+
+/// The work of one test of a filter on one row.
+const TEST_STEP_COUNT: usize = 16;
 
 /// For each shard of the task, for each boost, the rows of its filter's `text_match` calls.
 pub(super) type BoostTextRows = Vec<Vec<Vec<RowSet>>>;
@@ -105,13 +108,13 @@ impl<'a> Booster<'a> {
                 shard.append_offsets(position, &mut offsets)?;
                 addresses.extend(offsets.drain(..).map(|offset| RowAddress::new(id, offset)));
                 if addresses.len() >= BATCH_ROW_COUNT || positions.peek().is_none() {
-                    // Positive floats have the order of their bits.
-                    let factors = self.compute_factors(&addresses)?.into_iter();
-                    best.add_rows(
-                        factors
-                            .map(|it| Reverse(it.to_bits()))
-                            .zip(addresses.drain(..)),
-                    );
+                    for batch in addresses.chunks(2 * BATCH_ROW_COUNT) {
+                        // Positive floats have the order of their bits.
+                        let factors = self.compute_factors(batch)?.into_iter();
+                        let keys = factors.map(|it| Reverse(it.to_bits()));
+                        best.add_rows(keys.zip(batch.iter().copied()));
+                    }
+                    addresses.clear();
                 }
             }
             let rows = best
@@ -133,7 +136,7 @@ impl<'a> Booster<'a> {
         let (mut sums, mut signals) = (vec![1.0; addresses.len()], vec![0.0; addresses.len()]);
         for ((view, sources), rows) in self.shards.iter().zip(self.locate_rows(addresses)) {
             for (source, boost) in sources.iter().zip(self.boosts).filter(|_| !rows.is_empty()) {
-                let unknown_rows = source.evaluate_rows(&rows, &mut signals);
+                let unknown_rows = source.evaluate_rows(&rows, &mut signals)?;
                 if may_read && !unknown_rows.is_empty() {
                     self.read_signals(view, source, unknown_rows, &mut signals)?;
                 }
@@ -212,7 +215,7 @@ impl<'a> Booster<'a> {
 
 impl SignalSource<'_> {
     /// Sets the `signals` of `rows`. Returns the rows that need a read, whose signals it sets to 1.
-    fn evaluate_rows(&self, rows: &[LocatedRow], signals: &mut [f64]) -> Vec<LocatedRow> {
+    fn evaluate_rows(&self, rows: &[LocatedRow], signals: &mut [f64]) -> Result<Vec<LocatedRow>> {
         let mut unknown_rows = Vec::new();
         for &row @ (index, position, address) in rows {
             let signal = match self {
@@ -223,17 +226,20 @@ impl SignalSource<'_> {
                         value.map_or(0.0, |value| signal.evaluate_value(&value))
                     })
                 }
-                Self::Filter(selection) => selection
-                    .matcher
-                    .decide_row(position, address)
-                    .map(f64::from),
+                Self::Filter(selection) => {
+                    record_steps(selection.test_count * TEST_STEP_COUNT)?;
+                    selection
+                        .matcher
+                        .decide_row(position, address)
+                        .map(f64::from)
+                }
             };
             signals[index] = signal.unwrap_or_else(|| {
                 unknown_rows.push(row);
                 1.0
             });
         }
-        unknown_rows
+        Ok(unknown_rows)
     }
 }
 

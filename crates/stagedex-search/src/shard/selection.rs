@@ -26,8 +26,9 @@ pub(super) struct ShardSelection<'a> {
     pub filter: Option<&'a Filter>,
     pub matcher: Matcher<'a>,
     cache: CacheContext<'a>,
-    /// Searches space their checks for cancellation on the assumption that a test is cheap.
-    is_test_expensive: bool,
+    /// The number of the tests of `filter`. Searches space their checks for cancellation on the
+    /// assumption that there are few.
+    pub test_count: usize,
     /// By the index of the block. It is empty if the shard has no deleted row.
     block_deletions: Vec<OnceLock<Option<Arc<BlockDeletions>>>>,
     deletion_miss_count: AtomicUsize,
@@ -69,8 +70,7 @@ impl<'a> ShardSelection<'a> {
             filter,
             matcher: Matcher::new(filter.unwrap_or(all_rows), &view.filter_scope, sources)?,
             cache: context.cache,
-            is_test_expensive: filter
-                .is_some_and(|filter| filter.count_tests() > MAX_CHEAP_TEST_COUNT),
+            test_count: filter.map_or(0, Filter::count_tests),
             block_deletions: vec![OnceLock::new(); block_count],
             deletion_miss_count: AtomicUsize::new(0),
             all_deletions: OnceLock::new(),
@@ -85,7 +85,7 @@ impl<'a> ShardSelection<'a> {
     /// fragment in the shard.
     #[inline]
     fn decide_row(&self, position: usize, address: RowAddress) -> Option<bool> {
-        if self.is_test_expensive
+        if self.test_count > MAX_CHEAP_TEST_COUNT
             && let Err(error) = self.cache.check_cancellation()
         {
             self.cache.defer_error(error);

@@ -98,7 +98,7 @@ impl DocumentBuffer {
         for row in rows {
             for column in &columns {
                 self.stream
-                    .push_value(column.iterate_strings(row), tokenizer);
+                    .push_value(column.iterate_strings(row), tokenizer)?;
             }
         }
         Ok(())
@@ -129,6 +129,6 @@ impl DocumentBuffer {
     }
 
     pub fn encode_part(self, inverter: &Inverter) -> Result<PartContent> {
-        inverter.invert_rows(self.stream.build(), self.addresses, self.keys.build())
+        inverter.invert_rows(self.stream.build()?, self.addresses, self.keys.build())
     }
 }

@@ -1,6 +1,6 @@
 //! Turns a token stream into a part with one counting sort by term.
 
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, memory};
 use stagedex_index::KeyColumn;
 use tantivy::fieldnorm::FieldNormReader;
 
@@ -117,12 +117,14 @@ impl Inverter<'_> {
 
     fn report_progress(&self) -> Result<()> {
         let report_progress = self.report_progress;
+        memory::check_growth()?;
         report_progress()
     }
 
     /// Returns the number of tokens of each term id, the length of each value, and the number of
     /// tokens of each column.
     fn count_tokens(&self, stream: &TokenStream) -> Result<(Vec<u32>, Vec<u32>, Vec<u64>)> {
+        memory::try_grow(u64::from(stream.terms.term_count) * size_of::<u32>() as u64)?;
         let mut term_counts = vec![0u32; stream.terms.term_count as usize + 1];
         for chunk in stream.tokens.chunks(PROGRESS_TOKEN_COUNT) {
             for (index, &token) in chunk.iter().enumerate() {
@@ -170,6 +172,7 @@ impl Inverter<'_> {
         rows: &[u32],
         layout: OccurrenceLayout,
     ) -> Result<PartWriter> {
+        memory::try_grow((cursors.len() * (size_of::<SortedTerm>() + size_of::<u32>())) as u64)?;
         let sorted_terms = sort_terms(&stream.terms);
         let choose_pairs = || WordPairs::choose_pairs(&stream.terms, &cursors, stream.tokens.len());
         // A single row may take all of a task's memory, and pairs would exclude no other.
@@ -188,12 +191,18 @@ impl Inverter<'_> {
             #[inline(always)]
             || self.sort_tokens(&stream, cursors, end as usize, rows, layout, &mut pairs),
         )?;
+        let value_count = stream.count_values();
         let TokenStream { terms, tokens, .. } = stream;
-        let token_count = tokens.len();
         drop(tokens);
-        let record_bytes = token_count * 3 / 2 + terms.bytes.len() + sorted_terms.len() * 10;
+        let token_count = occurrences.len();
+        let posting_count = token_count.min(sorted_terms.len().saturating_mul(value_count));
+        let record_bytes = posting_count * 3 / 2 + terms.bytes.len() + sorted_terms.len() * 10;
         let position_bytes =
             token_count * layout.position_bits.min(12) as usize / 8 + sorted_terms.len();
+        // The splitter holds the positions of the most frequent term.
+        let max_count = ends.array_windows().map(|[start, end]| end - start).max();
+        let splitter_bytes = max_count.unwrap_or(0) as usize * size_of::<u32>();
+        memory::try_grow((record_bytes + position_bytes + splitter_bytes) as u64)?;
         let mut writer = PartWriter::new(rows.len() as u32, record_bytes, position_bytes);
         let mut splitter = OccurrenceSplitter::new(layout, self.has_positions);
         let mut next_report = 0;
@@ -238,6 +247,7 @@ impl Inverter<'_> {
         layout: OccurrenceLayout,
         pairs: &mut Option<WordPairs<T>>,
     ) -> Result<Vec<T>> {
+        memory::try_grow((occurrence_count * size_of::<T>()) as u64)?;
         let mut occurrences = allocate_zeroed::<T>(occurrence_count);
         let position_mask = create_mask(layout.position_bits);
         let mut batch = TokenBatch::new(&stream.tokens);

@@ -117,7 +117,9 @@ fn invert_with_tantivy(texts: &[Option<String>], tokenizer: &Tokenizer) -> (Segm
                     position: token.position as usize,
                     ..Token::default()
                 });
-            });
+                Ok(())
+            })
+            .unwrap();
         document.add_pre_tokenized_text(field, PreTokenizedString { text, tokens });
         writer.add_document(document).unwrap();
     }

@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, memory};
 use zstd::zstd_safe::CParameter;
 
 use super::document_buffer::DocumentBuffer;
@@ -39,7 +39,9 @@ struct RunFooter {
 
 pub fn encode_run(buffer: DocumentBuffer) -> Result<Vec<Bytes>> {
     let peak_bytes = buffer.estimate_peak_bytes() as u64;
-    let stream = buffer.stream.build();
+    let stream = buffer.stream.build()?;
+    // A token takes a class and up to 4 bytes, in a buffer that starts with 2 for each.
+    memory::try_grow((stream.tokens.len() * 17 / 4 + stream.terms.bytes.len()) as u64)?;
     let mut lengths = ByteWriter::default();
     stream
         .offsets
@@ -163,6 +165,10 @@ impl<'a> Run<'a> {
             buffer.keys.push_from_column(&keys, row);
         }
         buffer.key_bytes += footer.key_bytes as usize;
+        let token_count = 4 * container.get_section(&footer.token_classes)?.len();
+        memory::try_reserve(&mut buffer.stream.stream.tokens, token_count)?;
+        // The terms are decompressed, and each gets an id.
+        memory::try_grow(3 * u64::from(footer.term_bytes))?;
         self.append_tokens(&mut buffer.stream)
             .ok_or_else(|| container.create_error("its tokens are invalid"))
     }

@@ -3,15 +3,15 @@
 use arrow_array::cast::AsArray;
 use bytes::Bytes;
 use stagedex_core::{
-    FileRef, READ_AHEAD_WINDOW_COUNT, Result, TaskAssignment, TaskOutput, codec, split_by_bytes,
-    visit_with_read_ahead,
+    ErrorKind, FileRef, READ_AHEAD_WINDOW_COUNT, Result, TaskAssignment, TaskOutput, codec, memory,
+    split_by_bytes, visit_with_read_ahead,
 };
 use stagedex_index::{RowBatch, TaskContext};
 use twox_hash::XxHash3_64;
 
 use super::document_buffer::{DocumentBuffer, TextColumn};
 use super::inverter::Inverter;
-use super::large_rows::estimate_row_memory;
+use super::large_rows::count_tokens;
 use super::plan::{TaskKind, TaskParameters, estimate_column_bytes};
 use super::run::{Run, encode_run};
 use crate::definition::TextDefinition;
@@ -26,7 +26,7 @@ const STEP_ROW_COUNT: usize = 1024;
 
 /// The memory for each byte of the worst text: short words that are all different.
 const MAX_MEMORY_PER_TEXT_BYTE: usize = 16;
-/// The same for n-grams: what [`estimate_row_memory`] gives if each byte starts a distinct 5-gram.
+/// The same for n-grams: each byte starts a distinct 5-gram.
 const MAX_MEMORY_PER_NGRAM_TEXT_BYTE: usize = 51;
 
 /// The part of a task's memory that holds its input, unless that exceeds a quarter. A merge reads its
@@ -179,26 +179,19 @@ impl<'a> TaskRunner<'a> {
                     MAX_MEMORY_PER_TEXT_BYTE
                 };
                 let max_bytes = text_bytes * max_memory_per_byte;
-                let mut token_count = 0;
-                // Most text needs far less than the worst case.
-                if self.context.check_memory(max_bytes as u64).is_err() {
-                    self.flush_buffer()?;
-                    let estimate = estimate_row_memory(
-                        &batch,
-                        start..end,
-                        text_bytes,
-                        self.writes_runs,
-                        self.definition.has_positions,
-                        &mut tokenizer,
-                    );
-                    token_count = estimate.token_count;
-                    let result = self.context.check_memory(estimate.memory_bytes as u64);
-                    let subject = || format!("a row has {text_bytes} bytes of text");
-                    result.map_err(|error| error.with_context(subject()))?;
-                }
-                let buffer = self.reserve_buffer(max_bytes)?;
-                buffer.stream.stream.tokens.reserve_exact(token_count);
-                buffer.push_rows(&batch, start..end, &mut tokenizer)?;
+                let result = self.fill_buffer(max_bytes, |buffer, is_limited| {
+                    if is_limited {
+                        let token_count = count_tokens(&batch, start..end, &mut tokenizer)?;
+                        buffer.stream.stream.tokens = memory::try_allocate(token_count)?;
+                    }
+                    buffer.push_rows(&batch, start..end, &mut tokenizer)
+                });
+                result.map_err(|error| match error.kind {
+                    ErrorKind::TooLarge if text_bytes > 2 * STEP_BYTES => {
+                        error.with_context(format!("a row has {text_bytes} bytes of text"))
+                    }
+                    _ => error,
+                })?;
                 start = end;
             }
             Ok(())
@@ -228,7 +221,7 @@ impl<'a> TaskRunner<'a> {
                 self.max_input_bytes = remaining_bytes.min(max_input_bytes);
                 remaining_bytes -= file.content_length as usize;
                 let run = Run::open(Container { file, content })?;
-                run.append_to(self.reserve_buffer(run.peak_bytes())?)?;
+                self.fill_buffer(run.peak_bytes(), |buffer, _| run.append_to(buffer))?;
             }
             Ok(())
         };
@@ -237,8 +230,14 @@ impl<'a> TaskRunner<'a> {
         Ok(self.output)
     }
 
-    /// Returns a buffer that is empty or has room for `additional_bytes`.
-    fn reserve_buffer(&mut self, additional_bytes: usize) -> Result<&mut DocumentBuffer> {
+    /// Passes `fill` a buffer that is empty or has room for `additional_bytes`, which are a worst case.
+    /// If the process may not have that much, the buffer is written at once, and both steps are limited
+    /// by what they do allocate. The second parameter of `fill` says so.
+    fn fill_buffer(
+        &mut self,
+        additional_bytes: usize,
+        fill: impl FnOnce(&mut DocumentBuffer, bool) -> Result<()>,
+    ) -> Result<()> {
         self.context.report_progress()?;
         let max_buffer_bytes = (self.memory_bytes - self.max_input_bytes).min(MAX_BUFFER_BYTES);
         let is_full = |buffer: &DocumentBuffer| {
@@ -254,6 +253,14 @@ impl<'a> TaskRunner<'a> {
         if additional_bytes > max_buffer_bytes {
             let bytes = additional_bytes + self.max_input_bytes;
             self.context.require_memory(bytes as u64)?;
+            if let Some(account) = self.context.find_memory_account(additional_bytes as u64)? {
+                return account.charge_call(|| {
+                    let column_bytes = vec![0; self.expected_column_bytes.len()];
+                    let buffer = DocumentBuffer::new(&column_bytes, 0, self.hash_seed);
+                    fill(self.buffer.insert(buffer), true)?;
+                    self.flush_buffer()
+                });
+            }
         }
         let create_buffer = || {
             DocumentBuffer::new(
@@ -262,7 +269,7 @@ impl<'a> TaskRunner<'a> {
                 self.hash_seed,
             )
         };
-        Ok(self.buffer.get_or_insert_with(create_buffer))
+        fill(self.buffer.get_or_insert_with(create_buffer), false)
     }
 
     fn flush_buffer(&mut self) -> Result<()> {

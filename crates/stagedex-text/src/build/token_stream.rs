@@ -1,5 +1,7 @@
 //! The tokens of some rows, in order of row and then column.
 
+use stagedex_core::{Result, memory};
+
 use super::vocabulary::{ELEMENT_END_TOKEN, GAP_TOKEN, SAME_POSITION, TermList, Token, Vocabulary};
 use crate::instruction_set::run_kernel;
 use crate::memory::request_huge_pages;
@@ -74,33 +76,34 @@ impl TokenStreamBuilder {
         &mut self,
         elements: impl Iterator<Item = &'a str>,
         tokenizer: &mut Tokenizer,
-    ) {
+    ) -> Result<()> {
         let (start, mut gap_count) = (self.stream.tokens.len(), 0);
         for (index, text) in elements.enumerate() {
             if index > 0 {
                 self.stream.tokens.push(ELEMENT_END_TOKEN);
                 gap_count += u64::from(ELEMENT_GAP);
             }
-            self.push_text(text, tokenizer);
+            self.push_text(text, tokenizer)?;
         }
         let (end, stream) = (self.stream.tokens.len(), &mut self.stream);
         stream.offsets.push(end as u32);
         stream.max_position_count = stream
             .max_position_count
             .max((end - start) as u64 + gap_count);
+        Ok(())
     }
 
-    pub fn build(mut self) -> TokenStream {
+    pub fn build(mut self) -> Result<TokenStream> {
         self.vocabulary.resolve_queue(&mut self.stream.tokens);
-        TokenStream {
-            terms: self.vocabulary.into_terms(),
+        Ok(TokenStream {
+            terms: self.vocabulary.into_terms()?,
             ..self.stream
-        }
+        })
     }
 
-    fn push_text(&mut self, text: &str, tokenizer: &mut Tokenizer) {
+    fn push_text(&mut self, text: &str, tokenizer: &mut Tokenizer) -> Result<()> {
         if tokenizer.keeps_ascii_words() {
-            let mut scratch = std::mem::take(&mut self.scratch);
+            let (mut scratch, mut status) = (std::mem::take(&mut self.scratch), Ok(()));
             run_kernel(
                 #[inline(always)]
                 || {
@@ -115,14 +118,18 @@ impl TokenStreamBuilder {
                                     .push_short_terms(terms, 0, &mut self.stream.tokens)
                             }
                             Span::Quantity(_, terms) => self.push_quantity(terms),
-                            Span::Text(text) => self.push_tokens(text, tokenizer),
+                            Span::Text(text) if status.is_ok() => {
+                                status = self.push_tokens(text, tokenizer)
+                            }
+                            Span::Text(_) => {}
                         },
                     )
                 },
             );
             self.scratch = scratch;
+            status
         } else {
-            self.push_tokens(text, tokenizer);
+            self.push_tokens(text, tokenizer)
         }
     }
 
@@ -135,9 +142,11 @@ impl TokenStreamBuilder {
     }
 
     #[inline(never)]
-    fn push_tokens(&mut self, text: &str, tokenizer: &mut Tokenizer) {
+    fn push_tokens(&mut self, text: &str, tokenizer: &mut Tokenizer) -> Result<()> {
         let mut next_position = 0;
         let position_count = tokenizer.visit_tokens(text, TextRole::Document, &mut |token| {
+            let gap_count = token.position.saturating_sub(next_position) as usize;
+            memory::try_reserve(&mut self.stream.tokens, gap_count + 1)?;
             let flags = SAME_POSITION * Token::from(token.position < next_position);
             self.stream
                 .tokens
@@ -145,9 +154,11 @@ impl TokenStreamBuilder {
             self.vocabulary
                 .push_term(token.term.as_bytes(), flags, &mut self.stream.tokens);
             next_position = token.position + 1;
-        });
+            self.vocabulary.get_status()
+        })?;
         self.stream
             .tokens
             .extend((next_position..position_count).map(|_| GAP_TOKEN));
+        Ok(())
     }
 }

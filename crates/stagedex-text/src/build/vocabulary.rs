@@ -1,6 +1,7 @@
 //! Numbers the distinct terms of all columns in order of first occurrence.
 
 use bytemuck::Zeroable;
+use stagedex_core::{Error, Result, memory};
 use twox_hash::XxHash3_64;
 
 use crate::format::byte_coding::read_term;
@@ -117,6 +118,8 @@ pub struct Vocabulary {
     buckets: Vec<Bucket>,
     terms: TermList,
     queue: Vec<Lookup>,
+    /// Set once the job may not grow. Later tokens get no ids, and [`Self::into_terms`] fails.
+    error: Option<Error>,
 }
 
 impl Vocabulary {
@@ -127,11 +130,19 @@ impl Vocabulary {
             buckets: allocate_zeroed(1 << bucket_count.ilog2()),
             terms: TermList::default(),
             queue: Vec::with_capacity(2 * QUEUE_LENGTH),
+            error: None,
         }
     }
 
     pub fn terms(&self) -> &TermList {
         &self.terms
+    }
+
+    #[inline]
+    pub fn get_status(&self) -> Result<()> {
+        self.error
+            .as_ref()
+            .map_or(Ok(()), |error| Err(error.clone()))
     }
 
     pub fn get_table_bytes(&self) -> usize {
@@ -169,7 +180,9 @@ impl Vocabulary {
 
     #[inline(never)]
     pub fn resolve_queue(&mut self, tokens: &mut [Token]) {
-        self.reserve_slots(self.queue.len());
+        if !self.reserve_terms(self.queue.len(), size_of::<ShortTerm>()) {
+            return self.queue.clear();
+        }
         let mask = self.buckets.len() - 1;
         let (buckets, terms, queue) =
             (&mut self.buckets[..=mask], &mut self.terms, &self.queue[..]);
@@ -201,8 +214,8 @@ impl Vocabulary {
     }
 
     /// Frees the table. The queue must be resolved.
-    pub fn into_terms(self) -> TermList {
-        self.terms
+    pub fn into_terms(self) -> Result<TermList> {
+        self.error.map_or(Ok(self.terms), Err)
     }
 
     /// Returns the hash and the key of `term`, which is at `offset` of the term list.
@@ -216,7 +229,9 @@ impl Vocabulary {
     }
 
     fn intern_long_term(&mut self, term: &[u8]) -> u32 {
-        self.reserve_slots(1);
+        if !self.reserve_terms(1, term.len()) {
+            return 0;
+        }
         let (mut index, key) = self.create_key(term, self.terms.bytes.len());
         let mask = self.buckets.len() - 1;
         loop {
@@ -237,17 +252,27 @@ impl Vocabulary {
         }
     }
 
+    /// Returns whether there is room for `count` more terms of up to `term_bytes` each.
+    fn reserve_terms(&mut self, count: usize, term_bytes: usize) -> bool {
+        if self.error.is_none() {
+            let result = memory::try_reserve(&mut self.terms.bytes, count * (1 + term_bytes));
+            self.error = result.and_then(|()| self.reserve_slots(count)).err();
+        }
+        self.error.is_none()
+    }
+
     /// Doubles the table unless it has room for `count` more terms.
     ///
     /// Terms are inserted again in order of id, which leaves frequent terms in their first bucket.
-    fn reserve_slots(&mut self, count: usize) {
+    fn reserve_slots(&mut self, count: usize) -> Result<()> {
         let max_term_count = match self.buckets.len() {
             bucket_count @ ..LARGE_BUCKET_COUNT => bucket_count * BUCKET_SLOT_COUNT / 2,
             bucket_count => bucket_count * BUCKET_SLOT_COUNT / 4 * 3,
         };
         if self.terms.term_count as usize + count <= max_term_count {
-            return;
+            return Ok(());
         }
+        memory::try_grow(self.get_table_bytes() as u64)?;
         let bucket_count = std::mem::take(&mut self.buckets).len() * 2;
         self.buckets = allocate_zeroed(bucket_count);
         let mut terms = split_terms(&self.terms.bytes).zip(1..);
@@ -265,6 +290,7 @@ impl Vocabulary {
                 }
             }
         }
+        Ok(())
     }
 }
 

@@ -141,7 +141,7 @@ impl<'a> HitCollector<'a> {
                 self.accept_document(document, row)?;
             }
             _ => {
-                reserve_checked(&mut self.pending, 1)?;
+                memory::try_reserve(&mut self.pending, 1)?;
                 self.pending.push(document);
             }
         }
@@ -229,7 +229,7 @@ impl<'a> HitCollector<'a> {
             };
             self.threshold = self.threshold.max(f32::from_bits(worst.0) * factor);
         }
-        reserve_checked(&mut self.unkeyed, 1)?;
+        memory::try_reserve(&mut self.unkeyed, 1)?;
         self.unkeyed.push((document, row));
         Ok(())
     }
@@ -272,7 +272,7 @@ impl<'a> HitCollector<'a> {
             return Ok(());
         }
         let keys = self.find_keys(parts)?;
-        reserve_checked(&mut self.hits, keys.len())?;
+        memory::try_reserve(&mut self.hits, keys.len())?;
         self.hits.extend(
             self.unkeyed
                 .drain(..)
@@ -298,7 +298,7 @@ impl<'a> HitCollector<'a> {
     /// Returns the key of each of `unkeyed`.
     fn find_keys(&self, parts: &[OpenPart<'_>]) -> Result<Vec<Key>> {
         let (mut keys, mut stored) = (Vec::new(), Vec::new());
-        reserve_checked(&mut keys, self.unkeyed.len())?;
+        memory::try_reserve(&mut keys, self.unkeyed.len())?;
         for (document, row) in &self.unkeyed {
             let part = &parts[document.part_index];
             memory::check_growth()?;
@@ -309,7 +309,7 @@ impl<'a> HitCollector<'a> {
                     offset: section.start,
                     row_count: part.header.document_count as usize,
                 };
-                reserve_checked(&mut stored, 1)?;
+                memory::try_reserve(&mut stored, 1)?;
                 stored.push((column, document.document as usize));
             }
             keys.push(key);
@@ -361,17 +361,6 @@ impl<'a> HitCollector<'a> {
         self.hits
             .retain(|_| ranks.next().is_some_and(|rank| rank < self.limit));
     }
-}
-
-/// Makes room for `additional_count` values. It fails instead if the job may not have that memory.
-#[inline]
-fn reserve_checked<T>(values: &mut Vec<T>, additional_count: usize) -> Result<()> {
-    let length = values.len() + additional_count;
-    if length > values.capacity() {
-        memory::try_grow((length.max(2 * values.capacity()) * size_of::<T>()) as u64)?;
-        values.reserve(additional_count);
-    }
-    Ok(())
 }
 
 fn get_table_address(part: &OpenPart<'_>, row: u32) -> RowAddress {

@@ -129,7 +129,7 @@ impl TermExpansion {
             )));
         }
         let tokenizer = &mut TextDefinition::parse(index)?.tokenizer;
-        let mut tokens = list_tokens(tokenizer, text);
+        let mut tokens = list_tokens(tokenizer, text)?;
         // A repeated word counts once, so its completions would stand for the earlier occurrence too.
         let prefixes = tokens
             .pop()
@@ -161,7 +161,7 @@ impl TermExpansion {
         };
         let mut rules = Vec::from_iter(query.terms.iter().map(create_rule));
         let mut tokenize_word = |word: &String| {
-            let [terms] = list_tokens(tokenizer, word)
+            let [terms] = list_tokens(tokenizer, word)?
                 .try_into()
                 .map_err(|tokens: Vec<_>| {
                     Error::invalid_input(format!(

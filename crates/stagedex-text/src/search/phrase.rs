@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stagedex_core::Result;
+use stagedex_core::{Result, memory, record_steps};
 
 use super::clause::ClauseTerm;
 use super::open_part::OpenPart;
@@ -20,6 +20,26 @@ struct PositionSpan {
     offset: u64,
     /// The index of the range that holds it.
     range_index: usize,
+}
+
+impl PositionSpan {
+    /// Replaces `positions` with those of the span, which is of `term` and lies in `content`.
+    #[inline(always)]
+    fn decode_positions(
+        &self,
+        part: &OpenPart<'_>,
+        term: &ClauseTerm<'_>,
+        content: &PositionBytes,
+        positions: &mut Vec<u32>,
+    ) -> Result<()> {
+        // A damaged count fails below.
+        let position_count = self.occurrences.len().min(content.bytes.len() * 8);
+        record_steps(position_count)?;
+        positions.clear();
+        memory::try_reserve(positions, position_count)?;
+        let result = content.decode_positions(&term.postings, self.occurrences.clone(), positions);
+        result.ok_or_else(|| part.location.create_error())
+    }
 }
 
 #[derive(Default)]
@@ -87,14 +107,11 @@ impl PhraseMatcher {
             }
             let distance = i64::from(term.position) - i64::from(terms[0].position);
             for ((index, starts), span) in self.candidates.iter_mut().zip(&self.spans) {
-                let result = get_bytes(span).decode_positions(
-                    &term.postings,
-                    span.occurrences.clone(),
-                    &mut self.positions,
-                );
-                result.ok_or_else(|| part.location.create_error())?;
+                span.decode_positions(part, term, get_bytes(span), &mut self.positions)?;
+                record_steps(starts.len())?;
                 if rank == 0 {
                     *starts = self.starts.len()..self.starts.len() + self.positions.len();
+                    memory::try_reserve(&mut self.starts, self.positions.len())?;
                     self.starts.extend(&self.positions);
                 } else {
                     starts.end = starts.start
@@ -143,7 +160,9 @@ impl PhraseMatcher {
             self.candidates
                 .retain(|&(index, _)| contains_document(term, documents[index]));
             self.visit_positions(part, term, documents, |index, positions| {
-                skips[index][side] = positions.to_vec();
+                memory::try_reserve(&mut skips[index][side], positions.len())?;
+                skips[index][side].extend_from_slice(positions);
+                Ok(())
             })?;
         }
         let mut terms = Vec::from_iter(terms);
@@ -152,13 +171,16 @@ impl PhraseMatcher {
         let mut matches = vec![Vec::new(); documents.len()];
         self.candidates = all_candidates.collect();
         self.visit_positions(part, terms[0], documents, |index, positions| {
+            memory::try_reserve(&mut matches[index], positions.len())?;
             matches[index].extend(positions.iter().map(|&position| (position, position)));
+            Ok(())
         })?;
         for [previous, term] in terms.array_windows() {
             let distance = term.position - previous.position;
             self.visit_positions(part, term, documents, |index, positions| {
                 matches[index] =
-                    extend_matches(&matches[index], positions, distance, &skips[index]);
+                    extend_matches(&matches[index], positions, distance, &skips[index])?;
+                Ok(())
             })?;
             self.candidates
                 .retain(|&(index, _)| !matches[index].is_empty());
@@ -176,7 +198,7 @@ impl PhraseMatcher {
         part: &OpenPart<'_>,
         term: &ClauseTerm<'_>,
         documents: &[u32],
-        mut visit: impl FnMut(usize, &[u32]),
+        mut visit: impl FnMut(usize, &[u32]) -> Result<()>,
     ) -> Result<()> {
         let loaded = part.find_positions(term.term_index as usize);
         self.locate_spans(term, documents);
@@ -187,10 +209,8 @@ impl PhraseMatcher {
         };
         for (&(index, _), span) in self.candidates.iter().zip(&self.spans) {
             let content = loaded.unwrap_or_else(|| &contents[span.range_index]);
-            let occurrences = span.occurrences.clone();
-            let result = content.decode_positions(&term.postings, occurrences, &mut self.positions);
-            result.ok_or_else(|| part.location.create_error())?;
-            visit(index, &self.positions);
+            span.decode_positions(part, term, content, &mut self.positions)?;
+            visit(index, &self.positions)?;
         }
         Ok(())
     }
@@ -223,10 +243,10 @@ impl PhraseMatcher {
             };
             for ((_, starts), span) in self.candidates.iter().zip(&self.spans) {
                 let content = loaded.unwrap_or_else(|| &contents[span.range_index]);
-                let occurrences = span.occurrences.clone();
-                let result =
-                    content.decode_positions(&term.postings, occurrences, &mut self.positions);
-                result.ok_or_else(|| part.location.create_error())?;
+                span.decode_positions(part, term, content, &mut self.positions)?;
+                record_steps(starts.len())?;
+                term_starts.clear();
+                memory::try_reserve(&mut term_starts, starts.len())?;
                 self.starts[starts.clone()].clone_into(&mut term_starts);
                 let count = retain_starts(&mut term_starts, &self.positions, distance);
                 let mut matches = term_starts[..count].iter().peekable();
@@ -313,7 +333,7 @@ fn extend_matches(
     positions: &[u32],
     distance: u32,
     [leading_skips, trailing_skips]: &[Vec<u32>; 2],
-) -> Vec<(u32, u32)> {
+) -> Result<Vec<(u32, u32)>> {
     let find_skip_end = |skips: &[u32], position: u32| {
         let (pairs, _) = skips.as_chunks::<2>();
         let index = pairs.binary_search_by_key(&position, |pair| pair[0]).ok()?;
@@ -321,6 +341,8 @@ fn extend_matches(
     };
     let mut extended = Vec::new();
     for &(position, start) in matches {
+        record_steps(positions.len().max(1).ilog2() as usize)?;
+        memory::try_reserve(&mut extended, 2)?;
         // The phrase omits the trailing symbols exactly if its word ends before them.
         let end = find_skip_end(trailing_skips, position).filter(|_| distance != NGRAM_DISTANCE);
         let expected = end.unwrap_or(position).saturating_add(distance);
@@ -334,7 +356,7 @@ fn extend_matches(
     // Two starts in one word are one match once they reach the same position.
     extended.sort_unstable();
     extended.dedup_by_key(|&mut (position, _)| position);
-    extended
+    Ok(extended)
 }
 
 /// Moves those of `starts` that one of `positions` follows at `distance` to the front, and returns

@@ -136,10 +136,10 @@ impl TextQuery {
             MatchMode::Phrase => ("phrase", TextRole::Phrase),
         };
         let mut tokenizer = definition.tokenizer;
-        let mut variants = tokenize_variants(&mut tokenizer, text, role);
+        let mut variants = tokenize_variants(&mut tokenizer, text, role)?;
         if mode == MatchMode::Phrase {
             for spelling in tokenizer.list_other_spellings(text) {
-                variants.extend(tokenize_variants(&mut tokenizer, &spelling, role));
+                variants.extend(tokenize_variants(&mut tokenizer, &spelling, role)?);
             }
         }
         let mut terms: Vec<_> = variants
@@ -185,7 +185,7 @@ impl TextQuery {
             Vec::from_iter(phrases.map(|tokens| tokens.iter().map(create_token).collect()));
         let mut required_tokens = Vec::new();
         if mode == MatchMode::AllWords {
-            required_tokens = list_required_tokens(&mut tokenizer, text, &terms);
+            required_tokens = list_required_tokens(&mut tokenizer, text, &terms)?;
         }
         Ok(Self {
             required_tokens,
@@ -282,7 +282,7 @@ fn link_word_pairs(phrases: &mut [Vec<PhraseToken>], terms: &[String]) -> Vec<Ve
 }
 
 /// Returns the terms of each token of `text`: one, or the stems of one word.
-pub(super) fn list_tokens(tokenizer: &mut Tokenizer, text: &str) -> Vec<Vec<String>> {
+pub(super) fn list_tokens(tokenizer: &mut Tokenizer, text: &str) -> Result<Vec<Vec<String>>> {
     let (mut tokens, mut position) = (Vec::<Vec<String>>::new(), None);
     tokenizer.visit_tokens(text, TextRole::Words, &mut |token| {
         let has_same_position = position.replace(token.position) == Some(token.position);
@@ -290,8 +290,9 @@ pub(super) fn list_tokens(tokenizer: &mut Tokenizer, text: &str) -> Vec<Vec<Stri
             Some(last) if token.is_alternative && has_same_position => last.push(token.term.into()),
             _ => tokens.push(vec![token.term.into()]),
         }
-    });
-    tokens
+        Ok(())
+    })?;
+    Ok(tokens)
 }
 
 /// Returns [`TextQuery::required_tokens`] for `text`, which has the sorted `terms`.
@@ -299,7 +300,7 @@ fn list_required_tokens(
     tokenizer: &mut Tokenizer,
     text: &str,
     terms: &[String],
-) -> Vec<Vec<usize>> {
+) -> Result<Vec<Vec<usize>>> {
     let find_indexes = |token: Vec<String>| {
         Vec::from_iter(
             token
@@ -307,11 +308,11 @@ fn list_required_tokens(
                 .filter_map(|term| terms.binary_search(term).ok()),
         )
     };
-    let mut tokens = Vec::from_iter(list_tokens(tokenizer, text).into_iter().map(find_indexes));
+    let mut tokens = Vec::from_iter(list_tokens(tokenizer, text)?.into_iter().map(find_indexes));
     tokens.retain(|indexes| !indexes.is_empty());
     tokens.sort_unstable();
     tokens.dedup();
-    if tokens.len() > 1 { tokens } else { Vec::new() }
+    Ok(if tokens.len() > 1 { tokens } else { Vec::new() })
 }
 
 /// Returns the terms and positions of `text`, and further lists if it has alternative stems.
@@ -319,7 +320,7 @@ fn tokenize_variants(
     tokenizer: &mut Tokenizer,
     text: &str,
     role: TextRole,
-) -> Vec<Vec<QueryToken>> {
+) -> Result<Vec<Vec<QueryToken>>> {
     let mut variants = vec![Vec::new(), Vec::new()];
     tokenizer.visit_tokens(text, role, &mut |token| {
         if token.is_alternative {
@@ -328,15 +329,16 @@ fn tokenize_variants(
             variants[0].push((token.term.to_owned(), token.position, None));
         }
         variants[1].push((token.term.to_owned(), token.position, None));
-    });
+        Ok(())
+    })?;
     variants.dedup();
     if let [stems, alternatives] = &variants[..]
         && role == TextRole::Phrase
         && stems.len() == alternatives.len()
     {
-        return combine_stems(stems, alternatives);
+        return Ok(combine_stems(stems, alternatives));
     }
-    variants
+    Ok(variants)
 }
 
 /// Returns each choice between `stems` and `alternatives`, starting with `stems`. The tokens beyond the

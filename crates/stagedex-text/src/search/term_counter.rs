@@ -7,12 +7,13 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use stagedex_core::{
     ErrorKind, FileRef, Fragment, FragmentSlice, IndexKind, Result, RowAddress, Segment,
+    record_steps,
 };
 use stagedex_index::{RowSource, SearchContext};
 
 use super::deleted_rows::{DeletedDocuments, list_part_rows};
 use super::document_set::DocumentSet;
-use super::term_counts::TermCounts;
+use super::term_counts::{Term, TermCounts, reserve_entry};
 use crate::build::TextColumn;
 use crate::definition::TextDefinition;
 use crate::format::part::{FileKind, TextPart, create_postings_error};
@@ -24,6 +25,9 @@ const CACHED_ROW_COST: u64 = 16 << 10;
 
 /// Likewise for a row in the store, whose requests have a price too.
 const STORED_ROW_COST: u64 = 1 << 20;
+
+/// The capacity that the set of one value's terms keeps for the next value.
+const MAX_RETAINED_TERM_COUNT: usize = 1024;
 
 /// Some rows of one fragment.
 #[derive(Default)]
@@ -182,8 +186,7 @@ impl TermCounter<'_> {
         } = TextDefinition::parse(self.kind)?;
         let names = Vec::from_iter(columns.iter().map(String::as_str));
         let mut counts = TermCounts::new(names.len());
-        // The tokens of one value are ranges of `text`.
-        let (mut text, mut tokens) = (Vec::new(), Vec::new());
+        let mut terms = foldhash::HashSet::<Term>::default();
         source.scan_rows(slices, &names, &mut |mut batch| {
             // `TextColumn` expects the key first, and ignores it.
             batch.columns.insert(0, batch.columns[0].clone());
@@ -194,21 +197,25 @@ impl TermCounter<'_> {
             {
                 for row in 0..batch.addresses.len() {
                     self.context.check_cancellation()?;
-                    text.clear();
-                    tokens.clear();
+                    let mut token_count = 0;
                     for string in values.iterate_strings(row) {
                         tokenizer.visit_document_terms(string, &mut |term| {
-                            if find_skip_term(term).is_none() {
-                                tokens.push(text.len()..text.len() + term.len());
-                                text.extend_from_slice(term);
+                            if find_skip_term(term).is_some() {
+                                return Ok(());
                             }
-                        });
+                            token_count += 1;
+                            record_steps(term.len())?;
+                            reserve_entry::<Term>(terms.len(), terms.capacity())?;
+                            if terms.insert(Term::from_slice(term)) {
+                                column.add_frequency(term, 1)?;
+                            }
+                            Ok(())
+                        })?;
                     }
-                    column.totals.add_length(tokens.len() as u32);
-                    let terms = tokens.iter().map(|range| &text[range.clone()]);
-                    for term in foldhash::HashSet::from_iter(terms) {
-                        column.add_frequency(term, 1);
-                    }
+                    column.totals.add_length(token_count);
+                    // Clearing takes time for the capacity, which a long row has raised.
+                    terms.clear();
+                    terms.shrink_to(MAX_RETAINED_TERM_COUNT);
                 }
             }
             Ok(())
@@ -232,13 +239,12 @@ impl TermCounter<'_> {
             column.totals += totals;
         }
         let (mut reader, mut buffers) = (PayloadReader::default(), Default::default());
-        let (document_count, mut unchecked_bytes) = (part.header.document_count, 0);
+        let (document_count, mut status) = (part.header.document_count, Ok(()));
         let result = part.dictionary.visit_terms(|term, payload| {
-            unchecked_bytes += u64::from(payload.length);
-            if unchecked_bytes > CACHED_ROW_COST {
-                unchecked_bytes = 0;
-                self.context.check_cancellation().ok()?;
+            if status.is_ok() {
+                status = record_steps(payload.length as usize);
             }
+            status.as_ref().ok()?;
             reader.visit_postings(payload, document_count, |postings| {
                 let list = &postings.documents;
                 let count = documents.count_common_documents(list, document_count, &mut buffers);
@@ -246,12 +252,14 @@ impl TermCounter<'_> {
                     .columns
                     .get_mut(postings.header.column_index as usize)
                     && count > 0
+                    && status.is_ok()
                     && find_skip_term(term).is_none()
                 {
-                    column.add_frequency(term, count);
+                    status = column.add_frequency(term, count);
                 }
             })
         });
+        status?;
         self.context.check_cancellation()?;
         result.ok_or_else(|| create_postings_error(file))
     }

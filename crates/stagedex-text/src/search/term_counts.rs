@@ -1,14 +1,13 @@
 //! The BM25 statistics of a set of rows, for all of their terms.
 
-use std::ops::AddAssign;
-
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use stagedex_core::{Result, memory, record_steps};
 
 use crate::format::column_totals::ColumnTotals;
 
 /// Most terms need no allocation.
-type Term = SmallVec<[u8; 15]>;
+pub(super) type Term = SmallVec<[u8; 15]>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct ColumnCounts {
@@ -25,18 +24,29 @@ impl ColumnCounts {
     }
 
     #[inline]
-    pub fn add_frequency(&mut self, term: &[u8], row_count: u32) {
+    pub fn add_frequency(&mut self, term: &[u8], row_count: u32) -> Result<()> {
         if let Some(frequency) = self.document_frequencies.get_mut(term) {
             *frequency = frequency.saturating_add(row_count);
-            return;
+            return Ok(());
         }
+        let frequencies = &self.document_frequencies;
+        reserve_entry::<(Term, u32)>(frequencies.len(), frequencies.capacity())?;
         let term = Term::from_slice(term);
         self.long_term_bytes += if term.spilled() { term.len() } else { 0 };
         self.document_frequencies.insert(term, row_count);
+        Ok(())
     }
 }
 
-/// `+=` combines the counts of disjoint rows.
+/// Reserves the table that a hash map of `T` with `length` and `capacity` allocates for a new entry.
+#[inline]
+pub(super) fn reserve_entry<T>(length: usize, capacity: usize) -> Result<()> {
+    if length < capacity {
+        return Ok(());
+    }
+    memory::try_grow((capacity * 16 / 7 * (size_of::<T>() + 1)) as u64)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TermCounts {
     pub(super) row_count: u64,
@@ -70,16 +80,17 @@ impl TermCounts {
         };
         self.columns.iter().map(count_column_bytes).sum::<usize>() as u64
     }
-}
 
-impl AddAssign<&Self> for TermCounts {
-    fn add_assign(&mut self, other: &Self) {
+    /// Adds the counts of other rows.
+    pub fn add_counts(&mut self, other: &Self) -> Result<()> {
         self.row_count += other.row_count;
         for (column, other) in self.columns.iter_mut().zip(&other.columns) {
             column.totals += other.totals;
             for (term, &row_count) in &other.document_frequencies {
-                column.add_frequency(term, row_count);
+                record_steps(size_of::<Term>())?;
+                column.add_frequency(term, row_count)?;
             }
         }
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use stagedex_core::Result;
+use stagedex_core::{Result, memory, record_steps};
 use stagedex_index::{SearchContext, compute_object_key, get_file_key};
 
 use super::deleted_rows::DeletedDocuments;
@@ -115,11 +115,16 @@ impl Vocabulary {
     }
 
     /// `term` must be greater than the last term.
-    fn add_term(&mut self, term: &[u8], frequencies: &[u64]) {
+    fn add_term(&mut self, term: &[u8], frequencies: &[u64]) -> Result<()> {
+        record_steps(term.len() + frequencies.len())?;
+        memory::try_reserve(&mut self.bytes, term.len())?;
+        memory::try_reserve(&mut self.ends, 1)?;
+        memory::try_reserve(&mut self.frequencies, frequencies.len())?;
         self.bytes.extend_from_slice(term);
         self.ends.push(self.bytes.len());
         self.frequencies.extend_from_slice(frequencies);
         self.column_count = frequencies.len();
+        Ok(())
     }
 
     /// Returns the size in bytes.
@@ -133,15 +138,22 @@ impl Vocabulary {
             + size_of_val(&self.frequencies[..])) as u64
     }
 
-    fn merge_terms(sources: [Self; 2]) -> Self {
-        let (mut merged, mut indexes, mut sums) = (Self::default(), [0; 2], Vec::new());
+    fn merge_terms(sources: [Self; 2]) -> Result<Self> {
+        let [left, right] = &sources;
+        let mut merged = Self {
+            bytes: memory::try_allocate(left.bytes.len() + right.bytes.len())?,
+            ends: memory::try_allocate(left.ends.len() + right.ends.len())?,
+            frequencies: memory::try_allocate(left.frequencies.len() + right.frequencies.len())?,
+            column_count: 0,
+        };
+        let (mut indexes, mut sums) = ([0; 2], Vec::new());
         loop {
             let find_term = |side: usize| {
                 (indexes[side] < sources[side].term_count())
                     .then(|| sources[side].get_term(indexes[side]))
             };
             let (term, sides) = match (find_term(0), find_term(1)) {
-                (None, None) => return merged,
+                (None, None) => return Ok(merged),
                 (Some(term), None) => (term, 0..1),
                 (None, Some(term)) => (term, 1..2),
                 (Some(left), Some(right)) => match left.cmp(right) {
@@ -155,7 +167,7 @@ impl Vocabulary {
                 add_counts(&mut sums, sources[side].get_frequencies(indexes[side]));
                 indexes[side] += 1;
             }
-            merged.add_term(term, &sums);
+            merged.add_term(term, &sums)?;
         }
     }
 }
@@ -174,10 +186,7 @@ impl VocabularyReader<'_> {
             &[location] => self.read_part(location),
             _ => {
                 let (left, right) = parts.split_at(parts.len() / 2);
-                Ok(Vocabulary::merge_terms([
-                    self.read_parts(left)?,
-                    self.read_parts(right)?,
-                ]))
+                Vocabulary::merge_terms([self.read_parts(left)?, self.read_parts(right)?])
             }
         }
     }
@@ -214,6 +223,7 @@ impl VocabularyReader<'_> {
             DeletedDocuments::load_all(&[(location, header, loaded)], self.cache)?.remove(0);
         let (mut vocabulary, mut frequencies) = (Vocabulary::default(), vec![0; self.column_count]);
         let (mut reader, mut buffers) = (PayloadReader::default(), Default::default());
+        let mut status = Ok(());
         let result = visit_prefixed_terms(records, self.prefix.as_bytes(), |term, payload| {
             frequencies.fill(0);
             reader.read_headers(payload)?;
@@ -232,10 +242,12 @@ impl VocabularyReader<'_> {
                     *frequency = u64::saturating_sub(*frequency, count.into());
                 })?;
             }
-            vocabulary.add_term(term, &frequencies);
-            Some(())
+            status = vocabulary.add_term(term, &frequencies);
+            status.as_ref().ok().copied()
         });
+        status?;
         result.ok_or_else(|| location.create_error())?;
+        vocabulary.shrink_to_fit();
         Ok(vocabulary)
     }
 }

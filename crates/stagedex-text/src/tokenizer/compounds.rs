@@ -4,6 +4,8 @@
 //! Their n-grams follow the last token of the text. So the words keep their positions, and a phrase
 //! that spells a part number with spaces still matches.
 
+use std::ops::ControlFlow::Continue;
+
 use super::normalization::PART_SEPARATORS;
 use super::quantity::{Quantity, find_gap, is_compound_gap, is_hyphen, join_slices};
 use super::runs::{RunClass, visit_runs_version_4};
@@ -17,7 +19,7 @@ pub fn visit_compound_spellings(text: &str, version: u32, mut visit: impl FnMut(
     let get_compound = |words @ [first, last]: [&str; 2]| {
         (first.as_ptr() != last.as_ptr()).then(|| join_slices(text, words))
     };
-    visit_runs_version_4(text, |class, run| {
+    let _ = visit_runs_version_4(text, |class, run| {
         let word = (class == RunClass::Word).then_some(run);
         match chain.zip(word) {
             Some(([first, last], _)) if find_gap(text, [last, run]).is_some_and(is_hyphen) => {
@@ -42,6 +44,7 @@ pub fn visit_compound_spellings(text: &str, version: u32, mut visit: impl FnMut(
         if let Some(quantity) = word.and_then(Quantity::parse_word) {
             visit(&quantity.split_run(run));
         }
+        Continue(())
     });
     if let Some(compound) = chain.and_then(get_compound) {
         visit(&[compound]);
@@ -57,7 +60,7 @@ pub fn join_word(slice: &str) -> impl Iterator<Item = char> {
 /// Returns normalized `phrase` without the hyphens between its words, if it has any.
 pub fn remove_hyphens(phrase: &str) -> Option<String> {
     let (mut joined, mut previous, mut has_hyphen) = (String::new(), None, false);
-    visit_runs_version_4(phrase, |class, run| {
+    let _ = visit_runs_version_4(phrase, |class, run| {
         if let Some((previous_class, previous)) = previous.replace((class, run)) {
             let is_joined = [previous_class, class] == [RunClass::Word; 2]
                 && find_gap(phrase, [previous, run]).is_some_and(is_hyphen);
@@ -68,6 +71,7 @@ pub fn remove_hyphens(phrase: &str) -> Option<String> {
             }
         }
         joined.push_str(run);
+        Continue(())
     });
     has_hyphen.then_some(joined)
 }

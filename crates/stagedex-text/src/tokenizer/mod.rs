@@ -16,15 +16,17 @@ mod word_rules;
 
 use std::collections::BTreeSet;
 
-use stagedex_core::{Error, Result, TOKENIZER_VERSION};
+use stagedex_core::{Error, Result, TOKENIZER_VERSION, memory};
 use tantivy::tokenizer::Language;
 
 use self::ascii::{Span, SpanRules, visit_spans};
 use self::compounds::{join_word, remove_hyphens, visit_compound_spellings};
 use self::names::{BaseTokenizer, parse_name};
-use self::normalization::{PART_SEPARATORS, complete_digraphs, iterate_spellings, strip_symbols};
+use self::normalization::{
+    PART_SEPARATORS, complete_digraphs, count_growth_bytes, iterate_spellings, strip_symbols,
+};
 use self::quantity::Quantity;
-use self::runs::RunClass;
+use self::runs::{RunClass, break_if};
 pub use self::short_term::ShortTerm;
 use self::splitter::RunSplitter;
 use self::token::TokenSink;
@@ -34,6 +36,8 @@ pub use self::token::{
 use self::unspaced::{Clusters, split_window};
 use self::word_rules::WordRules;
 pub use self::word_rules::is_stop_word_term;
+
+type VisitTerm<'a> = dyn FnMut(&[u8]) -> Result<()> + 'a;
 
 #[derive(Clone)]
 pub struct Tokenizer {
@@ -78,18 +82,19 @@ impl Tokenizer {
     }
 
     /// Passes the tokens of `text` to `visit`. Returns the number of positions, which includes
-    /// those of removed tokens.
+    /// those of removed tokens. It also fails if the current job is cancelled or lacks memory.
     pub fn visit_tokens(
         &mut self,
         text: &str,
         role: TextRole,
-        visit: &mut dyn FnMut(TextToken<'_>),
-    ) -> u32 {
-        let sink = &mut TokenSink {
-            role,
-            position: 0,
-            visit,
-        };
+        visit: &mut dyn FnMut(TextToken<'_>) -> Result<()>,
+    ) -> Result<u32> {
+        let mut sink = TokenSink::new(role, visit);
+        self.emit_text(text, &mut sink);
+        sink.finish_text()
+    }
+
+    fn emit_text(&mut self, text: &str, sink: &mut TokenSink<'_>) {
         let (splitter, compounds) = (self.get_splitter(), &mut String::new());
         if splitter.splits_at_whitespace || self.keeps_ascii_words() || splitter.is_turkic {
             // A build has already taken the ASCII words out, or they have other rules.
@@ -100,6 +105,7 @@ impl Tokenizer {
                 self.get_span_rules(),
                 &mut Default::default(),
                 |span| match span {
+                    _ if sink.has_failed() => {}
                     Span::Tokens(terms) => {
                         for term in terms {
                             let (bytes, length) = term.to_bytes();
@@ -120,33 +126,36 @@ impl Tokenizer {
                 .split_terminator(' ')
                 .for_each(|word| self.emit_run(RunClass::Word, word, sink));
         }
-        sink.position
     }
 
     /// Passes the terms that a build indexes for `text` to `visit`.
-    pub fn visit_document_terms(&mut self, text: &str, visit: &mut dyn FnMut(&[u8])) {
-        let visit_text = |tokenizer: &mut Self, text: &str, visit: &mut dyn FnMut(&[u8])| {
-            tokenizer.visit_tokens(text, TextRole::Document, &mut |it| {
-                visit(it.term.as_bytes())
-            });
+    pub fn visit_document_terms(&mut self, text: &str, visit: &mut VisitTerm<'_>) -> Result<()> {
+        let visit_text = |tokenizer: &mut Self, text: &str, visit: &mut VisitTerm<'_>| {
+            let visit_token = &mut |token: TextToken<'_>| visit(token.term.as_bytes());
+            tokenizer
+                .visit_tokens(text, TextRole::Document, visit_token)
+                .map(drop)
         };
         if !self.keeps_ascii_words() {
             return visit_text(self, text, visit);
         }
+        let mut status = Ok(());
         visit_spans(
             text,
             self.get_span_rules(),
             &mut Default::default(),
             |span| match span {
+                _ if status.is_err() => {}
                 Span::Tokens(terms) | Span::Quantity(_, terms) => {
-                    for term in terms {
+                    status = terms.iter().try_for_each(|term| {
                         let (bytes, length) = term.to_bytes();
-                        visit(&bytes[..length]);
-                    }
+                        visit(&bytes[..length])
+                    });
                 }
-                Span::Text(text) => visit_text(self, text, visit),
+                Span::Text(text) => status = visit_text(self, text, visit),
             },
         );
+        status
     }
 
     /// Returns the other phrases whose tokens a document has if it contains `phrase`.
@@ -187,12 +196,22 @@ impl Tokenizer {
     /// Appends a line of words to `compounds` for each further spelling of a compound.
     fn split_unicode_text(&mut self, text: &str, compounds: &mut String, sink: &mut TokenSink<'_>) {
         let splitter = self.get_splitter();
-        let normalized = splitter.normalize_text(text);
+        let Some(normalized) = sink.record_result(splitter.try_normalize_text(text)) else {
+            return;
+        };
         splitter.visit_runs(&normalized, |class, run| {
-            self.emit_normalized_run(class, run, sink)
+            self.emit_normalized_run(class, run, sink);
+            break_if(sink.has_failed())
         });
-        if self.emits_compounds() && sink.role == TextRole::Document {
+        if self.emits_compounds() && sink.role == TextRole::Document && !sink.has_failed() {
             visit_compound_spellings(&normalized, self.version, |words| {
+                let length = words.iter().map(|word| word.len() + 2).sum();
+                sink.record_result(memory::try_grow(
+                    count_growth_bytes(compounds, length) as u64
+                ));
+                if sink.has_failed() {
+                    return;
+                }
                 compounds.extend(words.iter().flat_map(|word| join_word(word).chain([' '])));
                 compounds.push('\n');
             });
@@ -264,14 +283,13 @@ impl Tokenizer {
         sink: &mut TokenSink<'_>,
     ) {
         let mut terms = BTreeSet::new();
-        let mut buffer = TokenSink {
-            role: sink.role,
-            position: 0,
-            visit: &mut |token| {
-                terms.insert(token.term.to_owned());
-            },
+        let mut add_term = |token: TextToken<'_>| {
+            terms.insert(token.term.to_owned());
+            Ok(())
         };
+        let mut buffer = TokenSink::new(sink.role, &mut add_term);
         words.for_each(|word| self.emit_run(RunClass::Word, word, &mut buffer));
+        sink.record_result(buffer.finish_text());
         for term in terms {
             sink.emit_term(&term, 0);
         }
@@ -286,20 +304,19 @@ impl Tokenizer {
         sink: &mut TokenSink<'_>,
     ) {
         let mut tokens = tokens.into_iter().peekable();
-        let mut word_sink = TokenSink {
-            role: sink.role,
-            position: 0,
-            visit: &mut |token| {
-                let position = token.position as usize;
-                while let Some((offset, term)) = tokens.next_if(|it| it.0 <= position) {
-                    sink.emit_term(&term, offset);
-                }
-                sink.emit_term(token.term, position);
-            },
+        let role = sink.role;
+        let mut merge_token = |token: TextToken<'_>| {
+            let position = token.position as usize;
+            while let Some((offset, term)) = tokens.next_if(|it| it.0 <= position) {
+                sink.emit_term(&term, offset);
+            }
+            sink.emit_term(token.term, position);
+            sink.get_status()
         };
+        let mut word_sink = TokenSink::new(role, &mut merge_token);
         self.emit_run(RunClass::Word, word, &mut word_sink);
-        let position_count = word_sink.position;
-        sink.position += position_count;
+        let position_count = word_sink.finish_text();
+        sink.position += sink.record_result(position_count).unwrap_or(0);
     }
 
     fn emit_run(&mut self, class: RunClass, run: &str, sink: &mut TokenSink<'_>) {
@@ -328,6 +345,9 @@ impl Tokenizer {
             && let Some((window, end)) = split_window(run)
         {
             self.emit_unspaced_window(class, window, end, sink);
+            if sink.has_failed() {
+                return;
+            }
             run = &run[end..];
         }
         self.emit_unspaced_window(class, run, run.len(), sink);
@@ -421,11 +441,11 @@ mod tests {
                 let tokenizer = Tokenizer::new(Some(name), version).unwrap();
                 let [actual, expected] = [true, false].map(|uses_windows| {
                     let mut tokens = Vec::new();
-                    let sink = &mut TokenSink {
-                        role: TextRole::Document,
-                        position: 0,
-                        visit: &mut |token| tokens.push((token.term.to_owned(), token.position)),
+                    let mut add_token = |token: TextToken<'_>| {
+                        tokens.push((token.term.to_owned(), token.position));
+                        Ok(())
                     };
+                    let sink = &mut TokenSink::new(TextRole::Document, &mut add_token);
                     if uses_windows {
                         tokenizer.emit_unspaced_run(class, &run, sink);
                     } else {

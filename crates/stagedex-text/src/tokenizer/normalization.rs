@@ -1,6 +1,8 @@
 //! Maps the spellings of one text to one sequence of characters.
 
 use std::borrow::Cow;
+use std::convert::Infallible;
+use std::ops::ControlFlow::Break;
 
 use icu_casemap::CaseMapperBorrowed;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
@@ -10,7 +12,16 @@ use icu_properties::props::{
 };
 use icu_properties::{CodePointMapData, CodePointSetData};
 
+use stagedex_core::{Result, check_job, memory};
+
 use super::runs::visit_runs_version_3;
+
+/// A text is normalized in windows of at least this size.
+const WINDOW_BYTES: usize = 64 << 10;
+/// What one step allocates for a window. One that is much longer has only marks, which do not expand.
+const WINDOW_COPY_COUNT: usize = 2;
+/// NFKC turns U+FDFA into a phrase.
+const MAX_EXPANSION_FACTOR: usize = 11;
 
 const ZERO_WIDTH_SPACE: char = '\u{200B}';
 pub const ZERO_WIDTH_JOINER: char = '\u{200D}';
@@ -41,9 +52,8 @@ pub fn complete_digraphs(phrase: &str, version: u32) -> Vec<String> {
     let normalize_character =
         |character: char| normalize_text(character.encode_utf8(&mut [0; 4]), false, 2);
     let is_separator = |character: char| {
-        let mut has_run = version >= 4 && is_emoji(character);
-        visit_runs_version_3(&normalize_character(character), |_, _| has_run = true);
-        !has_run
+        !(version >= 4 && is_emoji(character))
+            && visit_runs_version_3(&normalize_character(character), |_, _| Break(())).is_continue()
     };
     let phrase = phrase.trim_start_matches(is_separator);
     // A mark that starts no run still continues the last one, unless a separator precedes it.
@@ -74,11 +84,71 @@ pub fn complete_digraphs(phrase: &str, version: u32) -> Vec<String> {
 /// each sequence of attached symbols and each Korean letter outside a syllable. From 4, it keeps the
 /// sequences of emoji, without their skin tones.
 pub fn normalize_text(text: &str, is_turkic: bool, version: u32) -> String {
-    if text.is_ascii() && !is_turkic {
-        return text.to_ascii_lowercase();
+    let reserve_bytes = |_| Ok::<_, Infallible>(());
+    let Ok(normalized) = normalize_windows(text, is_turkic, version, WINDOW_BYTES, reserve_bytes);
+    normalized
+}
+
+/// Like [`normalize_text`], but fails if the current job is cancelled or lacks the memory.
+pub fn try_normalize_text(text: &str, is_turkic: bool, version: u32) -> Result<String> {
+    if text.len() * MAX_EXPANSION_FACTOR <= WINDOW_BYTES {
+        return Ok(normalize_text(text, is_turkic, version));
     }
+    normalize_windows(text, is_turkic, version, WINDOW_BYTES, |size_bytes| {
+        check_job()?;
+        memory::try_grow(size_bytes as u64)
+    })
+}
+
+/// Returns the bytes that `text` allocates in order to take `additional_bytes`.
+pub fn count_growth_bytes(text: &String, additional_bytes: usize) -> usize {
+    let needs_growth = text.len() + additional_bytes > text.capacity();
+    usize::from(needs_growth) * text.capacity().max(additional_bytes)
+}
+
+/// Whether neither normalization nor case folding joins `character` with those before it.
+fn starts_window(character: char) -> bool {
+    const JOINING_JAMO: std::ops::RangeInclusive<char> = '\u{1160}'..='\u{11FF}';
+    let mut parts =
+        DecomposingNormalizerBorrowed::new_nfkd().normalize_iter([character].into_iter());
+    // Some letters of Kirat Rai combine with the preceding one.
+    parts.next().is_some_and(|first| {
+        !is_mark(first)
+            && !JOINING_JAMO.contains(&first)
+            && !('\u{16D40}'..='\u{16D7F}').contains(&first)
+    })
+}
+
+/// `reserve_bytes` precedes each window, and each large allocation.
+fn normalize_windows<E>(
+    text: &str,
+    is_turkic: bool,
+    version: u32,
+    window_bytes: usize,
+    reserve_bytes: impl Fn(usize) -> Result<(), E>,
+) -> Result<String, E> {
+    if text.is_ascii() && !is_turkic {
+        reserve_bytes(text.len())?;
+        return Ok(text.to_ascii_lowercase());
+    }
+    let (mut normalized, composer) = (String::new(), ComposingNormalizerBorrowed::new_nfkc());
+    let mut append_window = |window: &str| {
+        reserve_bytes(WINDOW_COPY_COUNT * window.len())?;
+        let composed = composer.normalize(window);
+        reserve_bytes(WINDOW_COPY_COUNT * composed.len())?;
+        let folded = fold_case(&composed, is_turkic);
+        reserve_bytes(WINDOW_COPY_COUNT * folded.len())?;
+        let composed = composer.normalize(&folded);
+        let length = composed
+            .len()
+            .max(text.len().saturating_sub(normalized.capacity()));
+        reserve_bytes(count_growth_bytes(&normalized, length))?;
+        normalized.reserve(length);
+        append_recomposed(&composed, &mut normalized);
+        Ok(())
+    };
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
-    let mut visible = String::with_capacity(text.len());
+    let mut visible = String::with_capacity(text.len().min(window_bytes));
     let mut follows_symbol = false;
     let keeps_emoji = version >= 4;
     for character in text.chars() {
@@ -106,16 +176,33 @@ pub fn normalize_text(text: &str, is_turkic: bool, version: u32) -> String {
         {
             visible.push(character);
         }
+        if visible.len() > window_bytes
+            && let Some((end, last)) = visible.char_indices().next_back()
+        {
+            if starts_window(last) {
+                append_window(&visible[..end])?;
+                visible.drain(..end);
+            } else if let growth_bytes @ 1.. = count_growth_bytes(&visible, 16) {
+                reserve_bytes(growth_bytes)?;
+                visible.reserve(16);
+            }
+        }
     }
-    let composer = ComposingNormalizerBorrowed::new_nfkc();
-    let composed = composer.normalize(&visible);
-    let folded = if is_turkic {
-        CaseMapperBorrowed::new().fold_turkic_string(&composed)
+    append_window(&visible)?;
+    Ok(normalized)
+}
+
+fn fold_case(text: &str, is_turkic: bool) -> Cow<'_, str> {
+    if is_turkic {
+        CaseMapperBorrowed::new().fold_turkic_string(text)
     } else {
-        CaseMapperBorrowed::new().fold_string(&composed)
-    };
-    let mut normalized = String::with_capacity(folded.len());
-    for character in composer.normalize(&folded).chars() {
+        CaseMapperBorrowed::new().fold_string(text)
+    }
+}
+
+/// Appends `composed` with the [`RECOMPOSITIONS`], and without optional signs.
+fn append_recomposed(composed: &str, normalized: &mut String) {
+    for character in composed.chars() {
         let mut pairs = RECOMPOSITIONS.iter();
         if let Some(pair) = pairs.find(|pair| pair.1 == character && normalized.ends_with(pair.0)) {
             normalized.pop();
@@ -124,7 +211,6 @@ pub fn normalize_text(text: &str, is_turkic: bool, version: u32) -> String {
             normalized.push(character);
         }
     }
-    normalized
 }
 
 /// Returns `run` without [`PART_SEPARATORS`].
@@ -263,4 +349,65 @@ pub fn remove_accents(word: &str) -> String {
     ComposingNormalizerBorrowed::new_nfc()
         .normalize(&decomposed)
         .into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use icu_normalizer::properties::{
+        CanonicalCombiningClassMapBorrowed, CanonicalDecompositionBorrowed, Decomposed,
+    };
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn no_character_that_starts_a_window_joins_an_earlier_one() {
+        let (mut joining, classes) = (
+            std::collections::BTreeSet::new(),
+            CanonicalCombiningClassMapBorrowed::new(),
+        );
+        let composer = ComposingNormalizerBorrowed::new_nfc();
+        for character in '\0'..=char::MAX {
+            if let Decomposed::Expansion(_, second) =
+                CanonicalDecompositionBorrowed::new().decompose(character)
+                && composer.is_normalized(character.encode_utf8(&mut [0; 4]))
+            {
+                joining.insert(second);
+            }
+        }
+        for character in ('\0'..=char::MAX).filter(|&it| starts_window(it)) {
+            let text = character.to_string();
+            let composed = ComposingNormalizerBorrowed::new_nfkc().normalize(&text);
+            for text in [
+                text.as_str().into(),
+                fold_case(&composed, false),
+                fold_case(&composed, true),
+            ] {
+                let parts = DecomposingNormalizerBorrowed::new_nfkd().normalize(&text);
+                let first = parts.chars().next().unwrap();
+                assert!(
+                    classes.get_u8(first) == 0 && !joining.contains(&first),
+                    "{character:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn windows_have_the_normalization_of_the_whole_text() {
+        let characters = Vec::from_iter(
+            "aIi Σßﬁİ™½¹e\u{301}\u{307}\u{338}\u{345}\u{AD}\u{200B}北ｶﾞ학\u{1112}\u{1161}\u{11A8}ㅎㅏ\
+             \u{E4D}\u{E32}\u{E33}ຫນكَـ😀ﷺ👩\u{200D}🏽🇩\u{E0067}\u{FE0F}\u{16D63}\u{16D67}"
+                .chars(),
+        );
+        let random = &mut StdRng::seed_from_u64(1);
+        for index in 0..20_000 {
+            let text = String::from_iter((0..12).flat_map(|_| characters.choose(random)));
+            let (is_turkic, version) = (index % 2 == 0, 2 + index % 5);
+            let [actual, expected] = [1, WINDOW_BYTES].map(|window_bytes| {
+                normalize_windows(&text, is_turkic, version, window_bytes, |_| Ok::<_, ()>(()))
+            });
+            assert_eq!(actual, expected, "{text:?}");
+        }
+    }
 }

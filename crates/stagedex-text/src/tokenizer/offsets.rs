@@ -2,32 +2,39 @@
 
 use std::ops::Range;
 
+use stagedex_core::{Result, memory, record_steps};
+
 use super::compounds::{join_word, visit_compound_spellings};
 use super::names::BaseTokenizer;
 use super::normalization::{PART_SEPARATORS, continues_marks};
 use super::quantity::{find_offset, is_compound_gap};
-use super::runs::RunClass;
+use super::runs::{RunClass, break_if};
 use super::token::TokenSink;
 use super::unspaced::Clusters;
 use super::{TextRole, TextToken, Tokenizer};
 
 /// Normalization joins at most this many characters, marks aside.
 const MAX_JOINED_LENGTH: usize = 32;
+/// The offset and the start of a cluster, each in a vector that has doubled.
+const CLUSTER_BYTES: usize = 4 * size_of::<usize>();
+/// The work to normalize or fold one character.
+const CHARACTER_STEP_COUNT: usize = 16;
 
 impl Tokenizer {
     /// Passes each token that a build indexes for `text` to `visit`, with its range of code points.
     pub fn visit_located_tokens(
         &mut self,
         text: &str,
-        visit: &mut dyn FnMut(TextToken<'_>, Range<u32>),
-    ) {
+        visit: &mut dyn FnMut(TextToken<'_>, Range<u32>) -> Result<()>,
+    ) -> Result<()> {
         let (splitter, mut position) = (self.get_splitter(), 0);
-        let normalized = splitter.normalize_text(text);
+        let normalized = splitter.try_normalize_text(text)?;
         let origins = (!text.is_ascii()).then(|| {
             list_origins(text, &normalized, |it| {
                 splitter.normalize_text(it).into_owned()
             })
         });
+        let origins = origins.transpose()?;
         let (emits_compounds, version) = (self.emits_compounds(), self.version);
         // The byte offset and the index of the first character of the current slice.
         let (mut offset, mut first_index) = (0, 0);
@@ -40,43 +47,49 @@ impl Tokenizer {
             } else {
                 first_index -= count_characters(offset..previous_offset);
             }
-            let (layout, first_position) = (self.describe_run(class, slice), position + gap);
-            let sink = &mut TokenSink {
-                role: TextRole::Document,
-                position: first_position,
-                visit: &mut |token| {
-                    let indexes =
-                        layout.locate_token(token.term, (token.position - first_position) as usize);
-                    // A word between whitespace may have only invisible separators.
-                    if indexes.is_empty() {
-                        return;
-                    }
-                    let [first, last] =
-                        [indexes.start, indexes.end - 1].map(|index| first_index + index);
-                    visit(
-                        token,
-                        match &origins {
-                            Some(origins) => origins[first].start..origins[last].end,
-                            None => first as u32..last as u32 + 1,
-                        },
-                    );
-                },
+            let (layout, first_position) = (self.describe_run(class, slice)?, position + gap);
+            let mut locate_token = |token: TextToken<'_>| {
+                let indexes =
+                    layout.locate_token(token.term, (token.position - first_position) as usize);
+                // A word between whitespace may have only invisible separators.
+                if indexes.is_empty() {
+                    return Ok(());
+                }
+                let [first, last] =
+                    [indexes.start, indexes.end - 1].map(|index| first_index + index);
+                visit(
+                    token,
+                    match &origins {
+                        Some(origins) => origins[first].start..origins[last].end,
+                        None => first as u32..last as u32 + 1,
+                    },
+                )
             };
-            self.emit_normalized_run(class, run, sink);
-            position = sink.position;
+            let mut sink = TokenSink::new(TextRole::Document, &mut locate_token);
+            sink.position = first_position;
+            self.emit_normalized_run(class, run, &mut sink);
+            position = sink.finish_text()?;
+            Ok(())
         };
-        splitter.visit_runs(&normalized, |class, run| emit_slice(class, run, run, 0));
-        if emits_compounds {
+        let mut status = Ok(());
+        splitter.visit_runs(&normalized, |class, run| {
+            status = emit_slice(class, run, run, 0);
+            break_if(status.is_err())
+        });
+        if emits_compounds && status.is_ok() {
             visit_compound_spellings(&normalized, version, |words| {
                 for (index, slice) in words.iter().enumerate() {
-                    let word = String::from_iter(join_word(slice));
-                    emit_slice(RunClass::Word, slice, &word, u32::from(index == 0));
+                    if status.is_ok() {
+                        let word = String::from_iter(join_word(slice));
+                        status = emit_slice(RunClass::Word, slice, &word, u32::from(index == 0));
+                    }
                 }
             });
         }
+        status
     }
 
-    fn describe_run(&self, class: RunClass, run: &str) -> RunLayout {
+    fn describe_run(&self, class: RunClass, run: &str) -> Result<RunLayout> {
         let mut layout = RunLayout {
             length: iterate_characters(run).count(),
             stride: 1,
@@ -90,6 +103,7 @@ impl Tokenizer {
         } else if class == RunClass::Emoji {
             // Its token is the whole run.
         } else if class != RunClass::Word {
+            memory::try_grow((2 * run.len() + layout.length * CLUSTER_BYTES) as u64)?;
             let joined = String::from_iter(iterate_characters(run));
             let clusters = Clusters::new(&joined, self.joins_marks(class));
             let lengths = (0..clusters.cluster_count())
@@ -99,6 +113,7 @@ impl Tokenizer {
                 .collect();
             layout.stride = self.get_cluster_stride();
         } else if matches!(self.base, BaseTokenizer::Ngram { .. }) {
+            layout.starts = memory::try_allocate(layout.length)?;
             let characters = iterate_characters(run).enumerate();
             for (index, character) in characters.filter(|it| !is_compound_gap(it.1)) {
                 let length = self
@@ -106,11 +121,13 @@ impl Tokenizer {
                     .fold_input_word(character.encode_utf8(&mut [0; 4]))
                     .chars()
                     .count();
+                record_steps(CHARACTER_STEP_COUNT)?;
+                memory::try_reserve(&mut layout.starts, length)?;
                 layout.starts.extend(std::iter::repeat_n(index, length));
             }
             (layout.stride, layout.is_folded) = (self.rules.get_ngram_distance() as usize, true);
         }
-        layout
+        Ok(layout)
     }
 }
 
@@ -167,11 +184,13 @@ fn list_origins(
     text: &str,
     normalized: &str,
     normalize: impl Fn(&str) -> String,
-) -> Vec<Range<u32>> {
-    let (mut origins, mut remaining) = (Vec::new(), iterate_characters(normalized));
+) -> Result<Vec<Range<u32>>> {
+    let mut origins = memory::try_allocate(normalized.chars().count())?;
+    let mut remaining = iterate_characters(normalized);
     let (mut start_offset, mut start, mut end, mut joined_length) = (0, 0, 0, 0);
     let mut characters = text.char_indices().peekable();
     while let Some((offset, character)) = characters.next() {
+        record_steps(CHARACTER_STEP_COUNT)?;
         end += 1;
         if characters
             .peek()
@@ -199,7 +218,7 @@ fn list_origins(
     }
     let end = end + characters.count() as u32;
     origins.extend(remaining.map(|_| start.min(end - 1)..end));
-    origins
+    Ok(origins)
 }
 
 #[cfg(test)]
@@ -237,20 +256,31 @@ mod tests {
                     text.push_str(" xy");
                     let length = text.chars().count() as u32;
                     let mut terms = Vec::new();
-                    tokenizer.visit_document_terms(&text, &mut |term| terms.push(term.to_vec()));
-                    tokenizer.visit_tokens(&text, TextRole::Document, &mut |token| {
-                        expected.push((token.term.to_owned(), token.position));
-                    });
-                    tokenizer.visit_located_tokens(&text, &mut |token, range| {
-                        assert!(
-                            !range.is_empty() && range.end <= length,
-                            "{name} {version} {text:?}"
-                        );
-                        actual.push((token.term.to_owned(), token.position));
-                        if token.term == "xy" {
-                            last_range = range;
-                        }
-                    });
+                    tokenizer
+                        .visit_document_terms(&text, &mut |term| {
+                            terms.push(term.to_vec());
+                            Ok(())
+                        })
+                        .unwrap();
+                    tokenizer
+                        .visit_tokens(&text, TextRole::Document, &mut |token| {
+                            expected.push((token.term.to_owned(), token.position));
+                            Ok(())
+                        })
+                        .unwrap();
+                    tokenizer
+                        .visit_located_tokens(&text, &mut |token, range| {
+                            assert!(
+                                !range.is_empty() && range.end <= length,
+                                "{name} {version} {text:?}"
+                            );
+                            actual.push((token.term.to_owned(), token.position));
+                            if token.term == "xy" {
+                                last_range = range;
+                            }
+                            Ok(())
+                        })
+                        .unwrap();
                     assert_eq!(actual, expected, "{name} {version} {text:?}");
                     let actual_terms = actual.iter().map(|(term, _)| term.as_bytes());
                     assert!(actual_terms.eq(&terms), "{name} {version} {text:?}");

@@ -1,5 +1,7 @@
 //! Splits text into runs: maximal sequences of letters, digits and marks of one class of scripts.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 use icu_segmenter::GraphemeClusterSegmenter;
@@ -122,40 +124,52 @@ fn classify_script(character: char) -> Option<RunClass> {
     })
 }
 
+#[inline]
+pub fn break_if(condition: bool) -> ControlFlow<()> {
+    if condition { Break(()) } else { Continue(()) }
+}
+
 fn split_runs<'a>(
     text: &'a str,
     classify: impl Fn((usize, char), Option<RunClass>) -> Option<RunClass>,
-    mut visit: impl FnMut(RunClass, &'a str),
-) {
+    mut visit: impl FnMut(RunClass, &'a str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     let (mut start, mut previous) = (0, None);
     for (offset, character) in text.char_indices().chain([(text.len(), ' ')]) {
         let class = classify((offset, character), previous);
         if class != previous {
             if let Some(previous) = previous {
-                visit(previous, &text[start..offset]);
+                visit(previous, &text[start..offset])?;
             }
             (start, previous) = (offset, class);
         }
     }
+    Continue(())
 }
 
 /// Passes each run of `normalized_text` to `visit`.
-pub fn visit_runs(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
+pub fn visit_runs(
+    normalized_text: &str,
+    visit: impl FnMut(RunClass, &str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     let classify = |(_, character), previous| classify_character(character, previous);
-    split_runs(normalized_text, classify, visit);
+    split_runs(normalized_text, classify, visit)
 }
 
 /// Like [`visit_runs`], as tokenizer version 3 defines. A run may contain [`PART_SEPARATORS`].
-pub fn visit_runs_version_3(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
+pub fn visit_runs_version_3(
+    normalized_text: &str,
+    visit: impl FnMut(RunClass, &str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     let classify = |(_, character), previous| classify_character_version_3(character, previous);
-    split_runs(normalized_text, classify, visit);
+    split_runs(normalized_text, classify, visit)
 }
 
 /// Like [`visit_runs_version_3`], as tokenizer version 4 defines, but no run is a quantity.
 pub fn visit_runs_version_4<'a>(
     normalized_text: &'a str,
-    mut visit: impl FnMut(RunClass, &'a str),
-) {
+    mut visit: impl FnMut(RunClass, &'a str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     let classify = |it, previous| classify_character_version_4(normalized_text, it, previous);
     split_runs(normalized_text, classify, |class, run| {
         if class != RunClass::Emoji {
@@ -163,14 +177,18 @@ pub fn visit_runs_version_4<'a>(
         }
         let mut start = 0;
         for end in GraphemeClusterSegmenter::new().segment_str(run).skip(1) {
-            visit(class, run[start..end].trim_end_matches(ZERO_WIDTH_JOINER));
+            visit(class, run[start..end].trim_end_matches(ZERO_WIDTH_JOINER))?;
             start = end;
         }
-    });
+        Continue(())
+    })
 }
 
 /// Like [`visit_runs_version_4`], but a number and its unit are one run.
-pub fn visit_runs_with_quantities(normalized_text: &str, mut visit: impl FnMut(RunClass, &str)) {
+pub fn visit_runs_with_quantities(
+    normalized_text: &str,
+    mut visit: impl FnMut(RunClass, &str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     // A word that the next run may be the unit of.
     let mut pending_word = None;
     visit_runs_version_4(normalized_text, |class, run| {
@@ -178,27 +196,29 @@ pub fn visit_runs_with_quantities(normalized_text: &str, mut visit: impl FnMut(R
         if let Some(word) = pending_word.take() {
             match Quantity::parse_words(normalized_text, [word, run]).filter(|_| is_word) {
                 Some((run, quantity)) => return visit(RunClass::Quantity(quantity), run),
-                None => visit(RunClass::Word, word),
+                None => visit(RunClass::Word, word)?,
             }
         }
         if !is_word {
-            visit(class, run);
+            visit(class, run)
         } else if let Some(quantity) = Quantity::parse_word(run) {
-            visit(RunClass::Quantity(quantity), run);
+            visit(RunClass::Quantity(quantity), run)
         } else {
             pending_word = Some(run);
+            Continue(())
         }
-    });
-    if let Some(word) = pending_word {
-        visit(RunClass::Word, word);
-    }
+    })?;
+    pending_word.map_or(Continue(()), |word| visit(RunClass::Word, word))
 }
 
 /// Like [`visit_runs`], as tokenizer version 1 defines.
-pub fn visit_runs_version_1(normalized_text: &str, visit: impl FnMut(RunClass, &str)) {
+pub fn visit_runs_version_1(
+    normalized_text: &str,
+    visit: impl FnMut(RunClass, &str) -> ControlFlow<()>,
+) -> ControlFlow<()> {
     split_runs(
         normalized_text,
         |(_, character), _| classify_character_version_1(character),
         visit,
-    );
+    )
 }

@@ -1,10 +1,13 @@
 //! The first two steps of a tokenizer: normalization, and the split into runs.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-use super::normalization::normalize_text;
+use stagedex_core::{Result, memory};
+
+use super::normalization::{normalize_text, try_normalize_text};
 use super::runs::{
     RunClass, visit_runs, visit_runs_version_1, visit_runs_version_3, visit_runs_version_4,
     visit_runs_with_quantities,
@@ -29,14 +32,30 @@ impl RunSplitter {
         }
     }
 
-    /// Each run is a slice of `normalized_text`.
-    pub fn visit_runs(self, normalized_text: &str, mut visit: impl FnMut(RunClass, &str)) {
-        match (self.splits_at_whitespace, self.version) {
+    /// Like [`Self::normalize_text`], for a text that may be long.
+    pub fn try_normalize_text(self, text: &str) -> Result<Cow<'_, str>> {
+        if !self.splits_at_whitespace && self.version > 1 {
+            return Ok(try_normalize_text(text, self.is_turkic, self.version)?.into());
+        }
+        if !text.is_ascii() {
+            // NFC rarely makes a text longer.
+            memory::try_grow(2 * text.len() as u64)?;
+        }
+        Ok(self.normalize_text(text))
+    }
+
+    /// Each run is a slice of `normalized_text`. It ends when `visit` breaks.
+    pub fn visit_runs(
+        self,
+        normalized_text: &str,
+        mut visit: impl FnMut(RunClass, &str) -> ControlFlow<()>,
+    ) {
+        let _ = match (self.splits_at_whitespace, self.version) {
             (true, _) => {
                 let words = normalized_text.split(|character| self.is_whitespace(character));
                 words
                     .filter(|word| !word.is_empty())
-                    .for_each(|word| visit(RunClass::Word, word));
+                    .try_for_each(|word| visit(RunClass::Word, word))
             }
             (false, 1) => visit_runs_version_1(normalized_text, visit),
             (false, 2) => visit_runs(normalized_text, visit),
@@ -44,15 +63,13 @@ impl RunSplitter {
             (false, _) if self.emits_ngrams => visit_runs_version_4(normalized_text, visit),
             (false, 4) => visit_runs_with_quantities(normalized_text, visit),
             (false, _) => visit_runs_with_quantities(normalized_text, |class, run| match class {
-                RunClass::Quantity(quantity) => {
-                    visit(
-                        RunClass::Quantity(quantity.with_fraction(normalized_text, run)),
-                        run,
-                    );
-                }
+                RunClass::Quantity(quantity) => visit(
+                    RunClass::Quantity(quantity.with_fraction(normalized_text, run)),
+                    run,
+                ),
                 _ => visit(class, run),
             }),
-        }
+        };
     }
 
     fn is_whitespace(self, character: char) -> bool {

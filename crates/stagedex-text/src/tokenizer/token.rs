@@ -1,5 +1,10 @@
 //! The input and output types of a tokenizer.
 
+use stagedex_core::{Error, Result, record_steps};
+
+/// The work to find and pass on one token.
+const TOKEN_STEP_COUNT: usize = 16;
+
 /// The length of the longest indexed term in bytes. A longer token only occupies a position.
 pub const MAX_TERM_BYTES: usize = 255;
 
@@ -42,10 +47,45 @@ pub struct TokenSink<'a> {
     pub role: TextRole,
     /// The position of the current run.
     pub position: u32,
-    pub visit: &'a mut dyn FnMut(TextToken<'_>),
+    visit: &'a mut dyn FnMut(TextToken<'_>) -> Result<()>,
+    /// Once it is set, tokens are dropped, and a tokenizer should stop.
+    error: Option<Error>,
 }
 
-impl TokenSink<'_> {
+impl<'a> TokenSink<'a> {
+    pub fn new(role: TextRole, visit: &'a mut dyn FnMut(TextToken<'_>) -> Result<()>) -> Self {
+        Self {
+            role,
+            position: 0,
+            visit,
+            error: None,
+        }
+    }
+
+    #[inline]
+    pub fn has_failed(&self) -> bool {
+        self.error.is_some()
+    }
+
+    /// Returns the value of `result`, or keeps its error.
+    #[inline]
+    pub fn record_result<T>(&mut self, result: Result<T>) -> Option<T> {
+        result
+            .map_err(|error| {
+                self.error.get_or_insert(error);
+            })
+            .ok()
+    }
+
+    pub fn get_status(&self) -> Result<()> {
+        self.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns the number of positions, or the first error.
+    pub fn finish_text(self) -> Result<u32> {
+        self.error.map_or(Ok(self.position), Err)
+    }
+
     /// Emits `term` at `offset` from the current position, unless it is too long.
     pub fn emit_term(&mut self, term: &str, offset: usize) {
         self.emit_token(term, self.position + offset as u32, false);
@@ -56,13 +96,14 @@ impl TokenSink<'_> {
     }
 
     fn emit_token(&mut self, term: &str, position: u32, is_alternative: bool) {
-        let visit = &mut self.visit;
-        if term.len() <= MAX_TERM_BYTES {
-            visit(TextToken {
+        if term.len() <= MAX_TERM_BYTES && !self.has_failed() {
+            let token = TextToken {
                 term,
                 position,
                 is_alternative,
-            });
+            };
+            let result = record_steps(TOKEN_STEP_COUNT).and_then(|()| (self.visit)(token));
+            self.record_result(result);
         }
     }
 }

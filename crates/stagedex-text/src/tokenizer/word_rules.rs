@@ -61,6 +61,9 @@ impl WordRules {
         let starts = word.char_indices().map(|(offset, _)| offset);
         let ends = starts.clone().skip(length).chain([word.len()]);
         for (start, end) in starts.zip(ends) {
+            if sink.has_failed() {
+                return;
+            }
             sink.emit_term(&self.fold_word(&word[start..end]), 0);
             sink.position += self.get_ngram_distance();
         }

@@ -16,6 +16,9 @@ const USUAL_WORKING_BYTES: u64 = 1 << 30;
 const PROCESS_BYTES: u64 = 112 << 20;
 /// Rounded sizes and the gaps between allocations take a further fraction of the limit.
 const FRAGMENTATION_DIVISOR: u64 = 32;
+/// The part of those two that stays free for the growth between two checks: a size, plus a fraction of the limit.
+const MIN_MARGIN_BYTES: u64 = 24 << 20;
+const MARGIN_DIVISOR: u64 = 128;
 const MIN_WORKING_BYTES: u64 = 512 << 20;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize(MIN_WORKING_BYTES + (64 << 20));
 const RESIDENT_SIZE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -69,16 +72,29 @@ impl MemoryPlan {
     }
 
     /// Refuses inputs whose pages exceed the limit, and starts a thread that keeps freed memory from
-    /// filling it. The thread ends with the process.
-    pub fn watch_resident_size(&self) {
+    /// filling it. That also charges `pool` for the fragmentation that exceeds its allowance, and ends
+    /// with the process.
+    pub fn watch_resident_size(&self, pool: MemoryPool) {
         let (limit_bytes, write_bytes) = (self.get_limit_bytes(), self.get_write_bytes());
         stagedex_rows::limit_decoder_memory(move |demand| {
             check_decoder_memory(demand, limit_bytes, write_bytes / 2)
         });
         let max_resident_bytes = self.cache.memory_bytes + self.working_bytes / 2;
+        let margin_bytes = MIN_MARGIN_BYTES + limit_bytes / MARGIN_DIVISOR;
+        let allowance_bytes = limit_bytes - pool.get_limit_bytes() - margin_bytes;
         std::thread::spawn(move || {
+            let mut previous_bytes = 0;
             loop {
-                stagedex_worker::limit_retained_memory(max_resident_bytes, RETENTION_TIME);
+                // Memory that is freed during a sample is no overhead, nor is that of a single sample.
+                let allocated_bytes = MemoryPool::get_allocated_bytes();
+                let resident_bytes =
+                    stagedex_worker::limit_retained_memory(max_resident_bytes, RETENTION_TIME);
+                let allocated_bytes = allocated_bytes.max(MemoryPool::get_allocated_bytes());
+                let overhead_bytes = resident_bytes
+                    .unwrap_or(0)
+                    .saturating_sub(allocated_bytes + allowance_bytes);
+                pool.record_overhead(overhead_bytes.min(previous_bytes));
+                previous_bytes = overhead_bytes;
                 std::thread::sleep(RESIDENT_SIZE_CHECK_INTERVAL);
             }
         });

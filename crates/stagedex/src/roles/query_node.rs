@@ -53,7 +53,8 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     let trust = args.api.load_trust()?;
     let memory = args.memory.plan_memory(system::get_memory_bytes());
     memory.select_page_size();
-    memory.watch_resident_size();
+    let pool = memory.create_pool();
+    memory.watch_resident_size(pool.clone());
     let write_bytes = memory.get_write_bytes();
     let start = async {
         let store = args.store.open_store().await?;
@@ -73,7 +74,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
             thread_count: args.get_thread_count(),
             cache: memory.cache.clone(),
             file_store: Some(file_store.clone()),
-            memory: memory.create_pool(),
+            memory: pool.clone(),
             tier_directory: DEFAULT_TIER_DIRECTORY.into(),
             advertised_url,
             transport: transport.clone(),

@@ -2,9 +2,13 @@
 //!
 //! On a shared connection, the small requests of concurrent queries share
 //! system calls and packets. See `journal/query-peer-transport.md`.
+//!
+//! A response that turns out large is only announced. The query reserves its memory, and then reads
+//! it in chunks, between which other responses pass.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -19,9 +23,10 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, memory};
 use stagedex_query::QueryEngine;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Sleep;
 
 use super::NodeClient;
 use super::node_client::make_refusal_retryable;
@@ -32,15 +37,28 @@ pub(super) const PEER_PATH: &str = internal_path!("peer");
 /// New requests use a new connection if the old one has answered nothing for this long. After a
 /// partition, TCP may wait for minutes before it retransmits.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The largest request, and the largest response or chunk of one.
+pub(super) const MAX_CONTENT_BYTES: usize = 1 << 20;
+/// The connection closes if its peer reads no chunk of an announced response for this long.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 enum RequestMessage {
     Start(u64, Bytes),
+    /// Asks for the next chunk of an announced response.
+    Continue(u64),
     Cancel(u64),
 }
 
-type ResponseMessage = (u64, Bytes);
-type Reply = oneshot::Sender<Result<Bytes>>;
+#[derive(Serialize, Deserialize)]
+enum ResponseBody {
+    Content(Bytes),
+    /// The length of the content.
+    Announcement(usize),
+}
+
+type ResponseMessage = (u64, ResponseBody);
+type Reply = oneshot::Sender<Result<ResponseBody>>;
 
 pub(super) async fn accept_peer(
     State(engine): State<QueryEngine>,
@@ -51,6 +69,9 @@ pub(super) async fn accept_peer(
         engine,
         responses: FuturesUnordered::new(),
         abort_handles: BTreeMap::new(),
+        unread_contents: BTreeMap::new(),
+        chunks: Vec::new(),
+        chunk_timer: Box::pin(tokio::time::sleep(CHUNK_TIMEOUT)),
     };
     Ok(accept_socket(upgrade, server))
 }
@@ -58,8 +79,20 @@ pub(super) async fn accept_peer(
 /// The receiving side of a connection. Dropping it cancels all running requests.
 struct Server {
     engine: QueryEngine,
-    responses: FuturesUnordered<Abortable<BoxFuture<'static, ResponseMessage>>>,
+    responses: FuturesUnordered<Abortable<BoxFuture<'static, (u64, Bytes)>>>,
     abort_handles: BTreeMap<u64, AbortHandle>,
+    /// The remainder of each announced response.
+    unread_contents: BTreeMap<u64, Bytes>,
+    chunks: Vec<ResponseMessage>,
+    chunk_timer: Pin<Box<Sleep>>,
+}
+
+impl Server {
+    fn keep_content(&mut self, id: u64, content: Bytes) {
+        self.unread_contents.insert(id, content);
+        let deadline = tokio::time::Instant::now() + CHUNK_TIMEOUT;
+        self.chunk_timer.as_mut().reset(deadline);
+    }
 }
 
 impl Endpoint for Server {
@@ -76,7 +109,17 @@ impl Endpoint for Server {
                     .push(Abortable::new(Box::pin(response), registration));
                 self.abort_handles.insert(id, handle);
             }
+            RequestMessage::Continue(id) => {
+                if let Some(mut content) = self.unread_contents.remove(&id) {
+                    let chunk = content.split_to(content.len().min(MAX_CONTENT_BYTES));
+                    self.chunks.push((id, ResponseBody::Content(chunk)));
+                    if !content.is_empty() {
+                        self.keep_content(id, content);
+                    }
+                }
+            }
             RequestMessage::Cancel(id) => {
+                self.unread_contents.remove(&id);
                 self.abort_handles.remove(&id).inspect(AbortHandle::abort);
             }
         }
@@ -90,10 +133,19 @@ impl Endpoint for Server {
         while let Poll::Ready(Some(response)) = self.responses.poll_next_unpin(context) {
             if let Ok((id, response)) = response {
                 self.abort_handles.remove(&id);
-                queue.push_back((id, response));
+                if response.len() <= MAX_CONTENT_BYTES {
+                    queue.push_back((id, ResponseBody::Content(response)));
+                } else {
+                    queue.push_back((id, ResponseBody::Announcement(response.len())));
+                    self.keep_content(id, self.engine.memory().track_buffer(response));
+                }
             }
         }
-        Poll::Pending
+        queue.extend(self.chunks.drain(..));
+        if self.unread_contents.is_empty() {
+            return Poll::Pending;
+        }
+        self.chunk_timer.as_mut().poll(context)
     }
 }
 
@@ -116,6 +168,34 @@ pub(super) struct PeerSockets {
 struct PendingRequest {
     socket: PeerSocket,
     id: Option<u64>,
+}
+
+impl PendingRequest {
+    async fn send_message(&self, url: &str, message: RequestMessage) -> Result<ResponseBody> {
+        let (reply, response) = oneshot::channel();
+        drop(self.socket.commands.send((message, Some(reply))));
+        let create_error = |_| Error::unavailable(format!("the connection to node {url} closed"));
+        let body = response.await.map_err(create_error)??;
+        if let ResponseBody::Content(content) = &body {
+            memory::adopt_bytes(content.len() as u64);
+        }
+        Ok(body)
+    }
+
+    async fn read_chunks(&self, url: &str, id: u64, length: usize) -> Result<Bytes> {
+        let mut content = memory::try_allocate(length)?;
+        while content.len() < length {
+            match self.send_message(url, RequestMessage::Continue(id)).await? {
+                ResponseBody::Content(chunk) => content.extend_from_slice(&chunk),
+                ResponseBody::Announcement(_) => {
+                    return Err(Error::internal(format!(
+                        "node {url} announced a response twice"
+                    )));
+                }
+            }
+        }
+        Ok(content.into())
+    }
 }
 
 impl Drop for PendingRequest {
@@ -142,16 +222,15 @@ impl PeerSockets {
             socket: self.get_socket(client, url),
             id: Some(id),
         };
-        let (reply, response) = oneshot::channel();
-        drop(
-            pending
-                .socket
-                .commands
-                .send((RequestMessage::Start(id, request), Some(reply))),
-        );
-        let response = response.await;
+        let response = match pending
+            .send_message(url, RequestMessage::Start(id, request))
+            .await?
+        {
+            ResponseBody::Content(content) => content,
+            ResponseBody::Announcement(length) => pending.read_chunks(url, id, length).await?,
+        };
         pending.id = None;
-        response.map_err(|_| Error::unavailable(format!("the connection to node {url} closed")))?
+        Ok(response)
     }
 
     fn get_socket(&self, client: &NodeClient, url: &str) -> PeerSocket {
@@ -207,7 +286,9 @@ impl Endpoint for Requester {
         queue: &mut VecDeque<RequestMessage>,
     ) -> Poll<()> {
         while let Some((message, reply)) = std::task::ready!(self.commands.poll_recv(context)) {
-            let (RequestMessage::Start(id, _) | RequestMessage::Cancel(id)) = message;
+            let (RequestMessage::Start(id, _)
+            | RequestMessage::Continue(id)
+            | RequestMessage::Cancel(id)) = message;
             match reply {
                 Some(reply) => self.replies.insert(id, reply),
                 None => self.replies.remove(&id),

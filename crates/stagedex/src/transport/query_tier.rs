@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::routing::{get, post};
 use bytes::Bytes;
@@ -21,9 +21,8 @@ use stagedex_tier::{Peers, Transport};
 
 use super::checksum::append_checksum;
 use super::node_client::{decode_result, encode_result, read_message};
-use super::peer_socket::{PEER_PATH, PeerSockets, accept_peer};
+use super::peer_socket::{MAX_CONTENT_BYTES, PEER_PATH, PeerSockets, accept_peer};
 use super::{LeaderClient, NodeClient};
-use crate::api::QueryResponse;
 use crate::api::{ErrorCode, QueryRequest, VerifyRequest, VerifyResponse};
 use crate::http::{ApiError, ApiResult, get_request_id};
 use crate::query_log::{NodeHistory, QueryLog};
@@ -32,6 +31,9 @@ const FORWARD_PATH: &str = internal_path!("forward");
 const HISTORY_PATH: &str = internal_path!("query-history");
 
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A request is held in a buffer that has doubled, and with its task extracted.
+const REQUEST_COPY_COUNT: u64 = 3;
 
 /// The query node reports an invalid `timeout_ms` of 0.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -60,11 +62,12 @@ impl TierTransport {
 #[async_trait]
 impl Transport for TierTransport {
     async fn send_request(&self, url: &str, request: Bytes, is_large: bool) -> Result<Bytes> {
-        if is_large {
+        if is_large || request.len() > MAX_CONTENT_BYTES {
+            // Each attempt sends a copy.
+            memory::try_grow(request.len() as u64)?;
             self.client.send_message(url, PEER_PATH, request).await
         } else {
-            let response = self.sockets.send_request(&self.client, url, request).await;
-            response.inspect(|message| memory::adopt_bytes(message.len() as u64))
+            self.sockets.send_request(&self.client, url, request).await
         }
     }
 
@@ -84,25 +87,10 @@ impl From<QueryOutput> for EncodedOutput {
     fn from(output: QueryOutput) -> Self {
         let (staleness_ms, body) = match output {
             QueryOutput::Arrow(response) => (response.staleness_ms, response.stream),
-            QueryOutput::Json(response) => (response.staleness_ms, encode_json(response)),
+            QueryOutput::Json(response) => (response.staleness_ms, response.encode_json()),
         };
         Self { staleness_ms, body }
     }
-}
-
-/// Writes the other fields around the rows, in their buffer, so that no second copy of them exists.
-fn encode_json(mut response: QueryResponse) -> Bytes {
-    let rows = std::mem::take(&mut response.rows);
-    let summary = serde_json::to_string(&response).expect("a response has a JSON form");
-    // No earlier field is null, and quotes within strings are escaped.
-    let (prefix, suffix) = summary
-        .split_once(r#""rows":null"#)
-        .expect("the default of `rows` is null");
-    let mut body = String::from(Box::<str>::from(rows));
-    body.reserve_exact(summary.len());
-    body.insert_str(0, &format!(r#"{prefix}"rows":"#));
-    body.push_str(suffix);
-    body.into()
 }
 
 /// It travels as JSON, because the binary encoding cannot omit optional fields.
@@ -147,7 +135,18 @@ async fn answer_history_request(
 }
 
 async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> ApiResult<Bytes> {
-    let response = engine.handle_peer_request(&read_message(body).await?).await;
+    let length = body.size_hint().lower();
+    let answer =
+        async { Ok::<_, Error>(engine.handle_peer_request(&read_message(body).await?).await) };
+    let response = if length > MAX_CONTENT_BYTES as u64 {
+        let account = engine
+            .memory()
+            .reserve_account(REQUEST_COPY_COUNT * length)
+            .await;
+        account.charge_future(answer).await?
+    } else {
+        answer.await?
+    };
     Ok(engine.memory().track_buffer(append_checksum(response)))
 }
 
