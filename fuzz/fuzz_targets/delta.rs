@@ -55,6 +55,14 @@ fn encode_checkpoint(actions: &[Value]) -> Vec<u8> {
             ],
         ),
         record("add", [&add[..], &numbers].concat()),
+        record(
+            "sidecar",
+            vec![
+                text("path"),
+                create_field("sizeInBytes", DataType::Int64),
+                numbers[1].clone(),
+            ],
+        ),
     ]);
     let text = std::io::Cursor::new(encode_commit(actions));
     let mut batches = arrow_json::ReaderBuilder::new(schema.into())
@@ -63,7 +71,7 @@ fn encode_checkpoint(actions: &[Value]) -> Vec<u8> {
     encode_parquet(&batches.next().unwrap().unwrap())
 }
 
-/// A checkpoint adds the data file, and a commit deletes one of its rows.
+/// A checkpoint's sidecar adds the data file, and a commit deletes one of its rows.
 static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
     let create_field =
         |name, it: Value| json!({"name": name, "type": it, "nullable": true, "metadata": {}});
@@ -72,22 +80,25 @@ static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
         ("id", "long".into()),
         ("day", "date".into()),
         ("sizes", sizes),
+        ("price", "decimal(5,2)".into()),
     ];
     let schema =
         json!({"type": "struct", "fields": fields.map(|(name, it)| create_field(name, it))});
-    let features = ["deletionVectors"];
+    let features = ["deletionVectors", "v2Checkpoint"];
     let protocol = json!({"protocol": {
         "minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": features, "writerFeatures": features,
     }});
     let metadata = json!({"metaData": {
         "id": "t", "format": {"provider": "parquet", "options": {}}, "schemaString": schema.to_string(),
-        "partitionColumns": ["day"], "configuration": {},
+        "partitionColumns": ["day", "price"], "configuration": {},
     }});
     let mut add = json!({"add": {
-        "path": "rows.parquet", "partitionValues": {"day": "2024-01-31"}, "size": 9,
+        "path": "rows.parquet", "partitionValues": {"day": "2024-01-31", "price": "1.5"}, "size": 9,
         "modificationTime": 0, "dataChange": true,
     }});
-    let checkpoint = encode_checkpoint(&[protocol.clone(), metadata.clone(), add.clone()]);
+    let sidecar = encode_checkpoint(std::slice::from_ref(&add));
+    let reference = json!({"sidecar": {"path": "a.parquet", "sizeInBytes": sidecar.len(), "modificationTime": 0}});
+    let checkpoint = encode_checkpoint(&[protocol.clone(), metadata.clone(), reference]);
     add["add"]["deletionVector"] = json!({"storageType": "i", "pathOrInlineDv": DELETION_VECTOR, "sizeInBytes": 34, "cardinality": 1});
     let remove = json!({"remove": {"path": "rows.parquet", "dataChange": true}});
     let hint = json!({"version": 0, "size": 3});
@@ -103,6 +114,7 @@ static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
                 encode_commit(&[protocol, metadata, remove, add]),
             ),
             ("t/_delta_log/_last_checkpoint", hint.to_string().into()),
+            ("t/_delta_log/_sidecars/a.parquet", sidecar),
         ],
         list_snapshot: stagedex_lakehouse::list_delta_snapshot,
     }
@@ -111,8 +123,7 @@ static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(
     init: {
         stagedex_fuzz::write_corpus(TABLE.create_samples(2));
-        // The reader catches the panics of other crates' decoders. Any other panic still aborts.
-        std::panic::set_hook(Box::new(|_| ()));
+        stagedex_fuzz::ignore_foreign_panics();
     },
     |sample: &[u8]| drop(TABLE.read_sample(sample))
 );

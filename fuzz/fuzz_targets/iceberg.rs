@@ -1,5 +1,6 @@
 #![no_main]
 
+use std::io::Write;
 use std::sync::LazyLock;
 
 use serde_json::{Value, json};
@@ -21,16 +22,27 @@ fn encode_value(value: &Value) -> Vec<u8> {
     }
 }
 
-fn encode_avro(schema: &Value, records: &Value) -> Vec<u8> {
-    let header = json!([
-        2,
-        "avro.schema",
-        schema.to_string(),
-        "avro.codec",
-        "null",
-        0
-    ]);
-    let (block, marker) = (encode_value(records), [0; 16]);
+fn compress_block(block: Vec<u8>, codec: &str) -> Vec<u8> {
+    match codec {
+        "deflate" => {
+            let mut encoder = flate2::write::DeflateEncoder::new(Vec::new(), Default::default());
+            encoder.write_all(&block).unwrap();
+            encoder.finish().unwrap()
+        }
+        "snappy" => {
+            let mut crc = flate2::Crc::new();
+            crc.update(&block);
+            let stored = snap::raw::Encoder::new().compress_vec(&block).unwrap();
+            [&stored[..], &crc.sum().to_be_bytes()].concat()
+        }
+        "zstandard" => zstd::encode_all(&block[..], 0).unwrap(),
+        _ => block,
+    }
+}
+
+fn encode_avro(schema: &Value, records: &Value, codec: &str) -> Vec<u8> {
+    let header = json!([2, "avro.schema", schema.to_string(), "avro.codec", codec, 0]);
+    let (block, marker) = (compress_block(encode_value(records), codec), [0; 16]);
     let sizes = encode_value(&json!([records.as_array().unwrap().len(), block.len()]));
     [
         b"Obj\x01",
@@ -51,7 +63,7 @@ fn create_record(fields: &[(u32, &str, Value)]) -> Value {
 }
 
 /// `content` is 0 for data, and 2 for equality deletes.
-fn encode_manifest(content: u32, sequence_numbers: &[u32]) -> Vec<u8> {
+fn encode_manifest(content: u32, sequence_numbers: &[u32], codec: &str) -> Vec<u8> {
     let price = json!({"type": "fixed", "name": "d", "size": 1, "logicalType": "decimal"});
     let partition = [
         (1000, "a_x20b", json!(["null", "string"])),
@@ -95,7 +107,7 @@ fn encode_manifest(content: u32, sequence_numbers: &[u32]) -> Vec<u8> {
     let entries = sequence_numbers
         .iter()
         .map(|number| json!([1, 1, number, file]));
-    encode_avro(&schema, &entries.collect())
+    encode_avro(&schema, &entries.collect(), codec)
 }
 
 /// Equality deletes remove the rows of the first of two data files.
@@ -132,9 +144,9 @@ static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
         source: "s3://lake/t/1.metadata.json",
         metadata_files: vec![
             ("t/1.metadata.json", metadata.to_string().into()),
-            ("t/list.avro", encode_avro(&list_schema, &manifests)),
-            ("t/data.avro", encode_manifest(0, &[1, 2])),
-            ("t/deletes.avro", encode_manifest(2, &[2])),
+            ("t/list.avro", encode_avro(&list_schema, &manifests, "null")),
+            ("t/data.avro", encode_manifest(0, &[1, 2], "null")),
+            ("t/deletes.avro", encode_manifest(2, &[2], "null")),
         ],
         list_snapshot: stagedex_lakehouse::list_iceberg_snapshot,
     }
@@ -142,9 +154,15 @@ static TABLE: LazyLock<SampleTable> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(
     init: {
-        stagedex_fuzz::write_corpus(TABLE.create_samples(3));
-        // The reader catches the panics of other crates' decoders. Any other panic still aborts.
-        std::panic::set_hook(Box::new(|_| ()));
+        let mut samples = TABLE.create_samples(3);
+        for codec in ["deflate", "snappy", "zstandard"] {
+            // The sample replaces `data.avro`.
+            let sample = [vec![2], encode_manifest(0, &[1, 2], codec)].concat();
+            assert_eq!(TABLE.read_sample(&sample), Ok(3));
+            samples.push(sample);
+        }
+        stagedex_fuzz::write_corpus(samples);
+        stagedex_fuzz::ignore_foreign_panics();
     },
     |sample: &[u8]| drop(TABLE.read_sample(sample))
 );

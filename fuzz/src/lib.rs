@@ -15,3 +15,17 @@ pub fn write_corpus(samples: Vec<Vec<u8>>) {
         std::fs::write(path, sample).expect("the corpus is writable");
     }
 }
+
+/// Leaves the panics of other crates' decoders to the reader, which catches them. A panic in this
+/// project's code still aborts.
+pub fn ignore_foreign_panics() {
+    let abort = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if panic
+            .location()
+            .is_some_and(|it| it.file().contains("crates/stagedex"))
+        {
+            abort(panic);
+        }
+    }));
+}

@@ -117,7 +117,7 @@ fn read_vector(
     let size_bytes = (vector.size_in_bytes as u64).max(vector.path_or_inline_dv.len() as u64);
     let _memory = HeldMemory::reserve(store, VECTOR_EXPANSION * size_bytes)?;
     let (engine, root) = (
-        Arc::new(DeltaEngine(store.clone())),
+        Arc::new(DeltaEngine::new(store.clone())),
         encode_root(&layout.root)?,
     );
     let positions = catch_panic(|| vector.read(engine, &root).map_err(Error::invalid_input))?;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow_array::temporal_conversions::MICROSECONDS_IN_DAY;
 use arrow_schema::{DataType as ArrowType, TimeUnit};
 use delta_kernel::Snapshot;
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
-use delta_kernel::expressions::Scalar;
+use delta_kernel::expressions::{DecimalData, Scalar};
 use delta_kernel::scan::StatsOptions;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
 use delta_kernel::schema::{DataType, PrimitiveType, StructField};
@@ -27,7 +28,7 @@ pub fn list_delta_snapshot(
     version: Option<i64>,
     max_file_count: usize,
 ) -> Result<TableSnapshot> {
-    catch_panic(|| list_files(&DeltaEngine(store), root, version, max_file_count))
+    catch_panic(|| list_files(&DeltaEngine::new(store), root, version, max_file_count))
         .map_err(|error| error.with_context(format!("Delta Lake table {root}")))
 }
 
@@ -94,7 +95,7 @@ fn list_files(
         .without_row_transforms()
         .build()
         .map_err(Error::invalid_input)?;
-    let mut files = FileList::new(&engine.0, max_file_count);
+    let mut files = FileList::new(&engine.store, max_file_count);
     for batch in scan.scan_metadata(engine).map_err(Error::invalid_input)? {
         let batch = batch.map_err(Error::invalid_input)?;
         let listed = batch.visit_scan_files(Vec::new(), Vec::push);
@@ -179,6 +180,28 @@ fn map_type(data_type: &DataType, mode: ColumnMappingMode) -> Result<MappedType>
     Ok(MappedType::Leaf(leaf_type.to_string()))
 }
 
+/// Parses `text` as a type that can be widened to `primitive`. Widening rewrites no partition value.
+fn parse_narrower_value(text: &str, primitive: &PrimitiveType) -> Option<Scalar> {
+    match primitive {
+        PrimitiveType::Decimal(wide) => (0..wide.scale()).find_map(|scale| {
+            let narrow = PrimitiveType::decimal(wide.precision(), scale).ok()?;
+            let Scalar::Decimal(value) = narrow.parse_scalar(text).ok()? else {
+                return None;
+            };
+            let factor = 10i128.pow((wide.scale() - scale).into());
+            let value = DecimalData::try_new(value.bits().checked_mul(factor)?, *wide);
+            value.ok().map(Scalar::Decimal)
+        }),
+        PrimitiveType::TimestampNtz => match PrimitiveType::Date.parse_scalar(text).ok()? {
+            Scalar::Date(days) => i64::from(days)
+                .checked_mul(MICROSECONDS_IN_DAY)
+                .map(Scalar::TimestampNtz),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 /// The protocol makes an empty `text` null, whatever the type.
 fn parse_partition_value(text: &str, field: &StructField) -> Result<Option<Constant>> {
     let reject = || {
@@ -188,22 +211,22 @@ fn parse_partition_value(text: &str, field: &StructField) -> Result<Option<Const
         ))
     };
     let primitive = field.data_type().as_primitive_opt().ok_or_else(reject)?;
-    Ok(Some(
-        match primitive.parse_scalar(text).map_err(|_| reject())? {
-            Scalar::Null(_) => return Ok(None),
-            Scalar::Boolean(value) => Constant::Boolean(value),
-            Scalar::Byte(value) => Constant::Integer(value.into()),
-            Scalar::Short(value) => Constant::Integer(value.into()),
-            Scalar::Integer(value) | Scalar::Date(value) => Constant::Integer(value.into()),
-            Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => {
-                Constant::Integer(value)
-            }
-            Scalar::Float(value) => Constant::Float(value.into()),
-            Scalar::Double(value) => Constant::Float(value),
-            Scalar::Decimal(value) => Constant::Decimal(value.bits()),
-            Scalar::String(value) => Constant::Text(value),
-            Scalar::Binary(value) => Constant::Binary(value),
-            _ => return Err(reject()),
-        },
-    ))
+    let value = primitive.parse_scalar(text).ok();
+    let value = value.or_else(|| parse_narrower_value(text, primitive));
+    Ok(Some(match value.ok_or_else(reject)? {
+        Scalar::Null(_) => return Ok(None),
+        Scalar::Boolean(value) => Constant::Boolean(value),
+        Scalar::Byte(value) => Constant::Integer(value.into()),
+        Scalar::Short(value) => Constant::Integer(value.into()),
+        Scalar::Integer(value) | Scalar::Date(value) => Constant::Integer(value.into()),
+        Scalar::Long(value) | Scalar::Timestamp(value) | Scalar::TimestampNtz(value) => {
+            Constant::Integer(value)
+        }
+        Scalar::Float(value) => Constant::Float(value.into()),
+        Scalar::Double(value) => Constant::Float(value),
+        Scalar::Decimal(value) => Constant::Decimal(value.bits()),
+        Scalar::String(value) => Constant::Text(value),
+        Scalar::Binary(value) => Constant::Binary(value),
+        _ => return Err(reject()),
+    }))
 }

@@ -1,8 +1,6 @@
 //! Decodes the commits and checkpoints of a Delta Lake log for `delta_kernel`, in batches whose
 //! memory is reserved first.
 
-use std::sync::Arc;
-
 use arrow_array::{RecordBatch, StructArray};
 use arrow_schema::{ArrowError, DataType};
 use bytes::Bytes;
@@ -16,12 +14,12 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use stagedex_rows::{Input, measure_array, replace_view_types};
 
+use crate::delta_engine::DeltaEngine;
+use crate::delta_memory::ACTION_EXPANSION;
 use crate::json_shape::measure_json;
 use crate::locations::decode_url;
 use crate::store::TableStore;
 
-/// The memory for each byte of a batch of actions, which `delta_kernel` copies and parses further.
-const ACTION_EXPANSION: u64 = 16;
 /// Bounds the time for a checkpoint whose rows take no bytes.
 const MAX_CHECKPOINT_ROW_COUNT: u64 = 100_000_000;
 
@@ -46,14 +44,14 @@ fn describe_json_error(error: ArrowError, location: &str) -> KernelError {
 }
 
 pub(crate) fn decode_commit(
-    store: &Arc<dyn TableStore>,
+    engine: &DeltaEngine,
     content: Bytes,
     location: String,
     schema: &SchemaRef,
 ) -> KernelResult<FileDataReadResultIterator> {
     let shape = measure_json(&content).map_err(|error| error.with_context(&location));
     let ends = shape.map_err(KernelError::generic)?.chunk_ends;
-    let (store, schema, mut start) = (store.clone(), schema.clone(), 0);
+    let (DeltaEngine { store, memory }, schema, mut start) = (engine.clone(), schema.clone(), 0);
     let decode_chunk = move |chunk: Bytes| -> KernelResult<FileDataReadResultIterator> {
         let result = store.require_memory(ACTION_EXPANSION * chunk.len() as u64);
         result.map_err(KernelError::generic)?;
@@ -61,8 +59,11 @@ pub(crate) fn decode_commit(
         let batches = arrow_json::ReaderBuilder::new(json_arrow_schema(&schema)?.into())
             .with_coerce_primitive(true)
             .build(std::io::Cursor::new(chunk))?;
+        let memory = memory.clone();
         Ok(Box::new(batches.map(move |batch| {
             let batch = batch.map_err(|error| describe_json_error(error, &location))?;
+            let result = memory.charge_commit_rows(&batch, &location);
+            result.map_err(KernelError::generic)?;
             Ok(Box::new(fixup_json_read(batch, &order, &location)?) as _)
         })))
     };
@@ -84,12 +85,13 @@ pub(crate) fn open_checkpoint(
 }
 
 pub(crate) fn decode_checkpoint(
-    store: &Arc<dyn TableStore>,
+    engine: &DeltaEngine,
     file: &FileMeta,
     schema: &SchemaRef,
 ) -> KernelResult<FileDataReadResultIterator> {
+    let DeltaEngine { store, memory } = engine.clone();
     let ((input, metadata), location) =
-        (open_checkpoint(&**store, file)?, file.location.to_string());
+        (open_checkpoint(&*store, file)?, file.location.to_string());
     let row_groups = metadata.metadata().row_groups();
     let row_counts = row_groups.iter().map(|it| it.num_rows() as u64);
     if row_counts.fold(0, u64::saturating_add) > MAX_CHECKPOINT_ROW_COUNT {
@@ -99,8 +101,7 @@ pub(crate) fn decode_checkpoint(
     let (order, projection) = parquet_read_plan(schema, &metadata)?;
     let row_indexes =
         ordering_needs_row_indexes(&order).then(|| RowIndexBuilder::new(row_groups).build());
-    let (mut row_indexes, store, schema) =
-        (row_indexes.transpose()?, store.clone(), schema.clone());
+    let (mut row_indexes, schema) = (row_indexes.transpose()?, schema.clone());
     let batches = input.read_stored_columns(projection.unwrap_or_else(ProjectionMask::all));
     Ok(Box::new(batches.map_err(KernelError::generic)?.map(
         move |batch| {
@@ -108,6 +109,8 @@ pub(crate) fn decode_checkpoint(
                 &*store,
                 batch.map_err(|it| KernelError::generic(it.with_context(&location)))?,
             )?;
+            let result = memory.charge_checkpoint_rows(&rows, &location);
+            result.map_err(KernelError::generic)?;
             let (row_indexes, location) = (row_indexes.as_mut(), Some(location.as_str()));
             Ok(Box::new(fixup_parquet_read(
                 rows,

@@ -16,12 +16,16 @@ use stagedex_core::Result;
 use url::Url;
 
 use crate::delta_decoding::{decode_checkpoint, decode_commit, open_checkpoint, yield_error};
+use crate::delta_memory::ReplayMemory;
 use crate::locations::{decode_url, encode_url};
 use crate::memory::HeldMemory;
 use crate::store::{READ_GROUP_SIZE, TableStore};
 
 #[derive(Clone)]
-pub(crate) struct DeltaEngine(pub Arc<dyn TableStore>);
+pub(crate) struct DeltaEngine {
+    pub store: Arc<dyn TableStore>,
+    pub memory: ReplayMemory,
+}
 
 fn refuse_write<T>() -> KernelResult<T> {
     Err(KernelError::unsupported(
@@ -30,9 +34,14 @@ fn refuse_write<T>() -> KernelResult<T> {
 }
 
 impl DeltaEngine {
+    pub fn new(store: Arc<dyn TableStore>) -> Self {
+        let memory = ReplayMemory::new(&store);
+        Self { store, memory }
+    }
+
     fn read_objects(&self, urls: &[Url]) -> KernelResult<Vec<Bytes>> {
         let locations: Result<Vec<_>> = urls.iter().map(decode_url).collect();
-        let contents = locations.and_then(|locations| self.0.read_objects(&locations));
+        let contents = locations.and_then(|locations| self.store.read_objects(&locations));
         let contents = contents
             .map_err(KernelError::generic)?
             .into_iter()
@@ -53,13 +62,14 @@ impl DeltaEngine {
         schema: &SchemaRef,
     ) -> KernelResult<FileDataReadResultIterator> {
         let urls = Vec::from_iter(files.iter().map(|it| it.location.clone()));
-        let (contents, store, schema) = (self.read_objects(&urls)?, self.0.clone(), schema.clone());
-        let memory = HeldMemory::reserve(&store, contents.iter().map(|it| it.len() as u64).sum());
+        let (contents, engine, schema) = (self.read_objects(&urls)?, self.clone(), schema.clone());
+        let memory =
+            HeldMemory::reserve(&self.store, contents.iter().map(|it| it.len() as u64).sum());
         let memory = memory.map_err(KernelError::generic)?;
         let files = contents.into_iter().zip(urls);
         Ok(Box::new(files.flat_map(move |(content, url)| {
             let _memory = &memory;
-            decode_commit(&store, content, url.into(), &schema).unwrap_or_else(yield_error)
+            decode_commit(&engine, content, url.into(), &schema).unwrap_or_else(yield_error)
         })))
     }
 }
@@ -92,15 +102,19 @@ impl StorageHandler for DeltaEngine {
         let list_files = || -> Result<Vec<FileMeta>> {
             let (directory, offset) = (decode_url(&parent)?, decode_url(path)?);
             let mut files = Vec::new();
-            for object in self.0.list_objects_after(&directory, offset.key())? {
+            for object in self.store.list_objects_after(&directory, offset.key())? {
                 let location = encode_url(&directory.format_object(&object.key).parse()?)?;
-                files.push(FileMeta::new(location, 0, object.size_bytes));
+                let file = Ok(FileMeta::new(location, 0, object.size_bytes));
+                // A checksum file only summarizes the log, and would be parsed whole.
+                if keep_listing(&file, end) && !object.key.ends_with(".crc") {
+                    files.extend(file);
+                    self.memory.charge_listed_file(&files[files.len() - 1])?;
+                }
             }
             Ok(files)
         };
-        let files = list_files().map_err(KernelError::generic)?.into_iter();
-        let files = Vec::from_iter(files.map(Ok).filter(|file| keep_listing(file, end)));
-        Ok(Box::new(files.into_iter()))
+        let files = list_files().map_err(KernelError::generic)?;
+        Ok(Box::new(files.into_iter().map(Ok)))
     }
 
     fn read_files(
@@ -110,6 +124,10 @@ impl StorageHandler for DeltaEngine {
         let engine = self.clone();
         Ok(Box::new(files.into_iter().map(move |(url, range)| {
             let content = engine.read_object(&url)?;
+            if url.path().ends_with("/_last_checkpoint") {
+                let result = engine.memory.charge_checkpoint_hint(&content);
+                result.map_err(|error| KernelError::generic(error.with_context(&url)))?;
+            }
             let range = range.map_or(0..content.len(), |it| it.start as usize..it.end as usize);
             let slice = content.get(range).map(|slice| content.slice_ref(slice));
             slice.ok_or_else(|| KernelError::generic(format!("{url} is truncated")))
@@ -175,14 +193,14 @@ impl ParquetHandler for DeltaEngine {
         schema: SchemaRef,
         _: Option<PredicateRef>,
     ) -> KernelResult<FileDataReadResultIterator> {
-        let (store, files) = (self.0.clone(), files.to_vec());
+        let (engine, files) = (self.clone(), files.to_vec());
         Ok(Box::new(files.into_iter().flat_map(move |file| {
-            decode_checkpoint(&store, &file, &schema).unwrap_or_else(yield_error)
+            decode_checkpoint(&engine, &file, &schema).unwrap_or_else(yield_error)
         })))
     }
 
     fn read_parquet_footer(&self, file: &FileMeta) -> KernelResult<ParquetFooter> {
-        let (_, metadata) = open_checkpoint(&*self.0, file)?;
+        let (_, metadata) = open_checkpoint(&*self.store, file)?;
         let schema = StructType::try_from_arrow(metadata.schema().as_ref())?.into();
         Ok(ParquetFooter { schema })
     }

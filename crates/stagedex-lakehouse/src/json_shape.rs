@@ -10,6 +10,8 @@ const MIN_CHUNK_BYTES: usize = 1 << 20;
 pub(crate) struct JsonShape {
     pub depth: usize,
     pub comma_count: u64,
+    /// The number of arrays and objects.
+    pub container_count: u64,
     /// Ascending offsets that lie between top-level values. The last one is the end of the text.
     pub chunk_ends: Vec<usize>,
 }
@@ -30,6 +32,7 @@ pub(crate) fn measure_json(text: &[u8]) -> Result<JsonShape> {
             }
             b'[' | b'{' => {
                 depth += 1;
+                shape.container_count += 1;
                 shape.depth = shape.depth.max(depth);
             }
             b']' | b'}' => {

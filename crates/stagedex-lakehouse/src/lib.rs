@@ -11,6 +11,7 @@ mod deletes;
 mod delta;
 mod delta_decoding;
 mod delta_engine;
+mod delta_memory;
 mod iceberg_deletes;
 mod iceberg_manifests;
 mod iceberg_metadata;

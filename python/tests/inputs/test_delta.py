@@ -264,6 +264,39 @@ def test_added_columns_are_null_in_earlier_files(source):
     assert source.table.describe()["schema"][2]["type"] == "vector"
 
 
+@pytest.mark.parametrize("old_file_count", [0, 7, 8])
+def test_added_embedding_column_whose_first_file_has_only_nulls_is_a_vector(source, old_file_count):
+    days = range(19 - old_file_count, 19)
+    if days:
+        source.write_rows({"id": days, "day": days}, partition_by=["day"])
+    embeddings = pa.array([None, [0.5, 1.5]], pa.list_(pa.float32()))
+    rows = {"id": [19, 20], "day": [19, 20], "embedding": embeddings}
+    source.write_rows(rows, schema_mode="merge", partition_by=["day"])
+    assert source.assert_imported()[-1] == {"id": 20, "day": 20, "embedding": [0.5, 1.5]}
+    assert source.table.describe()["schema"][2]["type"] == "vector"
+
+
+def test_embedding_column_without_values_becomes_a_vector_in_a_later_import(source):
+    source.write_rows({"id": [1], "embedding": pa.array([None], pa.list_(pa.float32()))})
+    assert source.assert_imported() == [{"id": 1, "embedding": None}]
+    source.write_rows({"id": [2], "embedding": pa.array([[0.5, 1.5]], pa.list_(pa.float32()))})
+    source.import_rows(mode="upsert")
+    assert [row["embedding"] for row in read_table(source.table)] == [None, [0.5, 1.5]]
+    assert source.table.describe()["schema"][1]["type"] == "vector"
+
+
+@pytest.mark.parametrize("has_earlier_import", [False, True])
+def test_list_of_floats_that_was_added_to_a_struct_keeps_its_type(source, has_earlier_import):
+    source.write_rows({"id": [1], "day": [1], "details": [{"weight": 5}]}, partition_by=["day"])
+    rows = {"id": [2], "day": [2], "details": [{"weight": 6, "sizes": [1.5, 2.5]}]}
+    source.write_rows(rows, schema_mode="merge")
+    if has_earlier_import:
+        source.open().delete("day = 2")
+        source.import_rows()
+    source.import_rows(source_version=1, mode="upsert")
+    assert [row["details"]["sizes"] for row in read_table(source.table)] == [None, [1.5, 2.5]]
+
+
 @pytest.mark.parametrize("mode", ["upsert", "replace"])
 def test_column_that_no_file_has_erases_no_stored_values(source, table, mode):
     def import_rows():
@@ -306,6 +339,33 @@ def test_widened_type_applies_to_earlier_files(source):
     source.change_fields(lambda fields: fields[1].update(type="long"), protocol)
     source.import_rows()
     assert source.table.search().select("count").to_arrow()["count"] == pa.chunked_array([[7]])
+
+
+def write_retyped_partition(source, values, new_type):
+    source.write_rows({"id": [1], "value": values}, partition_by=["value"])
+    features = dict.fromkeys(["readerFeatures", "writerFeatures"], ("typeWidening", "timestampNtz"))
+    protocol = {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features}
+    source.change_fields(lambda fields: fields[1].update(type=new_type), protocol)
+
+
+@pytest.mark.parametrize(
+    ("values", "new_type", "expected"),
+    [
+        (pa.array([Decimal("1.50")], pa.decimal128(5, 2)), "decimal(12,4)", Decimal("1.5")),
+        (pa.array([-7], pa.int32()), "decimal(12,2)", Decimal(-7)),
+        (pa.array([datetime.date(1969, 1, 31)]), "timestamp_ntz", datetime.datetime(1969, 1, 31)),
+    ],
+)
+def test_widened_type_applies_to_earlier_partition_values(source, values, new_type, expected):
+    write_retyped_partition(source, values, new_type)
+    source.import_rows()
+    assert read_table(source.table) == [{"id": 1, "value": expected}]
+
+
+@pytest.mark.parametrize("new_type", ["decimal(12,1)", "decimal(5,4)", "decimal(38,38)"])
+def test_partition_value_that_its_decimal_type_cannot_hold_is_refused(source, new_type):
+    write_retyped_partition(source, pa.array([Decimal("91.25")], pa.decimal128(5, 2)), new_type)
+    source.assert_refused("a value is not of type decimal")
 
 
 def test_replace_follows_the_deletes_of_the_source(source, table):

@@ -244,6 +244,65 @@ def test_checkpoint_whose_listing_expands_fails_its_import(testbed):
     assert "128 MiB of paths and partition values" in importer.run_import()
 
 
+def write_removals(importer, commit_count):
+    """Each commit has 2 MB, in which it removes 1,000 files."""
+    for version in range(1, commit_count + 1):
+        paths = (f"{'x' * 2000}/{version}-{index}.parquet" for index in range(1000))
+        importer.write_commit(
+            version, *({"remove": {"path": path, "dataChange": True}} for path in paths)
+        )
+
+
+def test_commits_whose_paths_exceed_the_memory_limit_fail_their_import(importer):
+    # With the schema in the last commit, the log is read only once.
+    importer.write_commit(151, *importer.write_delta())
+    write_removals(importer, 150)
+    assert "--memory-limit" in importer.run_import()
+
+
+def test_commits_whose_paths_fit_the_memory_limit_are_imported(importer):
+    importer.write_delta()
+    write_removals(importer, 20)
+    assert importer.run_import() is None
+    assert importer.table.count_rows() == 3
+
+
+def create_expanding_field():
+    """Return a field whose JSON has 4 MB, and takes over 300 MiB once it is parsed."""
+    return create_field("note", "string") | {"metadata": {"items": [{"": 0}] * 500_000}}
+
+
+def test_delta_schema_that_expands_fails_its_import(importer):
+    importer.write_delta(create_expanding_field())
+    assert "--memory-limit" in importer.run_import()
+
+
+def test_checkpoint_hint_that_expands_fails_its_import(importer):
+    importer.write_delta()
+    schema = {"type": "struct", "fields": [create_expanding_field()]}
+    hint = json.dumps({"version": 0, "size": 3, "checkpointSchema": schema})
+    importer.testbed.write_object("incoming/_delta_log/_last_checkpoint", hint.encode())
+    assert "--memory-limit" in importer.run_import()
+
+
+def test_checksum_file_that_expands_is_not_read(importer):
+    protocol, metadata = importer.write_delta()
+    schema = json.dumps({"type": "struct", "fields": [create_expanding_field()]})
+    checksum = {"tableSizeBytes": len(ROWS), "numFiles": 1, "numMetadata": 1, "numProtocol": 1}
+    checksum |= protocol | {"metadata": metadata["metaData"] | {"schemaString": schema}}
+    importer.testbed.write_object(f"incoming/_delta_log/{0:020}.crc", json.dumps(checksum).encode())
+    assert importer.run_import() is None
+    assert importer.table.count_rows() == 3
+
+
+def test_checkpoint_whose_sidecars_expand_fails_its_import(importer):
+    importer.write_commit(1, *importer.write_delta())
+    sidecar = {"path": "x" * 500, "sizeInBytes": 1, "modificationTime": 0}
+    rows = pa.concat_tables([pa.table({"sidecar": [sidecar] * 1000})] * 500)
+    importer.write_checkpoint(encode_parquet(rows, compression="zstd"))
+    assert "--memory-limit" in importer.run_import()
+
+
 @pytest.mark.parametrize(("cardinality", "expected"), [(1, "lists 1"), (1 << 28, None)])
 def test_deletion_vector_stays_compressed(importer, cardinality, expected):
     bitmap = BitMap64()
@@ -271,6 +330,19 @@ def test_wide_struct_that_a_file_lacks_is_filled_within_the_memory_limit(importe
     importer.write_delta(field, size=len(rows))
     assert importer.run_import() is None
     assert importer.table.count_rows() == 30_000
+
+
+@pytest.mark.parametrize("untyped_count", [0, 8])
+def test_object_whose_vectors_are_all_null_leaves_their_type_to_a_later_one(
+    importer, untyped_count
+):
+    vectors = pa.array([None, [0.5, 1.5]], pa.list_(pa.float32()))
+    for key, embeddings in enumerate([*[[None]] * untyped_count, vectors[:1], vectors[1:]]):
+        rows = encode_parquet(pa.table({"id": [key], "embedding": embeddings}))
+        importer.testbed.write_object(f"incoming/plain/{key}.parquet", rows)
+    importer.url += "/plain/"
+    assert importer.run_import() is None
+    assert importer.table.describe()["schema"][1]["type"] == "vector"
 
 
 @pytest.mark.parametrize("value", [VALUE, [VALUE]])

@@ -19,6 +19,7 @@ use super::json_times::TimeParts;
 use super::parquet_file::{ParquetFile, Selection};
 use super::precision::get_decimal_scale;
 use super::schema_checks::{check_unique_field_names, check_unique_names, create_schema};
+use super::source::Source;
 use super::spark_vectors::{find_dimension, is_spark_vector};
 use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
@@ -181,7 +182,7 @@ pub(super) fn infer_stream_schema(input: &Input, key: &str) -> Result<Option<Sch
         return Ok(None);
     };
     let columns = create_columns(first.rows.schema_ref().fields(), key)?;
-    infer_schema(columns, once(Ok(first)).chain(batches), key).map(Some)
+    infer_schema(columns, once(Ok(first)).chain(batches), input, key).map(Some)
 }
 
 /// Like [`infer_stream_schema`], but reads only the columns whose values matter.
@@ -198,7 +199,7 @@ pub(super) fn infer_parquet_schema(input: &Input, key: &str) -> Result<Option<Sc
         column_names: Some(&names),
         is_sample: true,
     })?;
-    infer_schema(columns, batches, key).map(Some)
+    infer_schema(columns, batches, input, key).map(Some)
 }
 
 fn create_columns(fields: &Fields, key: &str) -> Result<Vec<InputColumn>> {
@@ -222,6 +223,7 @@ fn create_columns(fields: &Fields, key: &str) -> Result<Vec<InputColumn>> {
 fn infer_schema(
     mut columns: Vec<InputColumn>,
     mut batches: impl Iterator<Item = Result<RawBatch>>,
+    input: &Input,
     key: &str,
 ) -> Result<Schema> {
     while columns.iter().any(InputColumn::needs_rows)
@@ -231,6 +233,15 @@ fn infer_schema(
             if let Some(array) = batch.rows.column_by_name(column.field.name()) {
                 column.add_rows(array)?;
             }
+        }
+    }
+    // If all vectors of an imported object are null, another object decides their dimension.
+    let is_imported = matches!(input.source, Source::Remote(_));
+    for column in columns.iter_mut().filter(|_| is_imported) {
+        if column.sample.as_ref().is_some_and(ListSample::is_empty) && column.infer_type().is_err()
+        {
+            *column =
+                InputColumn::new(&Field::new(column.field.name(), DataType::Null, true).into());
         }
     }
     let types = columns

@@ -234,10 +234,6 @@ fn plan_fields(fields: &[MappedField], file_fields: &Fields) -> Result<Vec<Plann
                     "its partition or default value is not of type {data_type}"
                 ))
             })?,
-            // Nulls without a type leave it to a later file whether the lists are vectors.
-            None if get_item_type(&data_type).is_some_and(DataType::is_floating) => {
-                new_null_array(&DataType::Null, 1)
-            }
             None => new_null_array(&data_type, 1),
         }))
     };
@@ -362,6 +358,14 @@ impl ViewPlan {
     ) -> Result<Self> {
         let mut columns = plan_fields(&view.columns, file_fields)?;
         columns.retain(|column| names.is_none_or(|names| names.contains(&column.name)));
+        for column in &mut columns {
+            // Nulls without a type leave it to a later file whether the column holds vectors.
+            if let FieldSource::Constant(value) = &mut column.source
+                && get_item_type(value.data_type()).is_some_and(DataType::is_floating)
+            {
+                *value = new_null_array(&DataType::Null, 1);
+            }
+        }
         Ok(Self {
             view: view.clone(),
             columns,
