@@ -23,6 +23,16 @@ None of the others was built. A type may refer only to a `fixed`, so a schema is
 
 A task's reservation was the largest single request. What lasts now has a `HeldMemory`, and every request is added to their sum: the listing, the index of deletes, the files that are open, and a data file's deleted positions.
 
+`delta_kernel` has no hook for its allocations, so `ReplayMemory` estimates them from each batch before the crate receives it: 200 bytes and the strings for each added or removed file of a commit, three such entries for a sidecar or a listed file, and the parsed size of the largest schema and of `_last_checkpoint`. A path that is added and later removed counts twice. Checksum files are left out of the listing, which costs a second read of the commits, as in a table without them. The worker lists up to 32,768 objects of a log, and doubles that limit and its reservation until all fit.
+
+| Log, with a worker of 256 MiB | Peak before | Peak after |
+| --- | --- | --- |
+| 300,000 removed files | 131 MiB, committed | 133 MiB, committed |
+| 1,500,000 removed files | Killed at the limit | 134 MiB, failed with the memory needed |
+| 34,000 objects in the listing | 75 MiB, committed | 68 MiB, committed |
+
+Each is one run, of a release build before and a debug build after. A replay of our own could keep hashes instead of paths. It was not built, because it would repeat the crate's rules for deletion vectors and compacted logs.
+
 ## Fuzzing
 
-The targets `iceberg` and `delta` each replace one metadata file of a small valid table. In 10 minutes, at optimization level 1 with debug assertions and inputs of up to 8 KiB, they ran 676,000 and 162,000 inputs without an abort, a timeout or an exhausted memory limit. A listing turns a panic into an error, so the fuzzer does not report those. Compressed Avro blocks and sidecars have no seed. No table of Spark was read with the new decoder.
+The targets `iceberg` and `delta` each replace one metadata file of a small valid table. The seeds include each Avro codec and a sidecar. In 10 minutes, with debug assertions and inputs of up to 8 KiB, they ran 2,076,000 and 136,000 inputs without an abort, a timeout or a panic in this project's code, in at most 108 MiB. Only `stagedex-lakehouse`, `stagedex-rows` and `delta_kernel` were instrumented, at optimization level 1. A listing turns the panics of other crates into errors, so the fuzzer does not report those. An earlier run, with fewer seeds and without reports of panics, also found nothing. No table of Spark was read with the new decoder.

@@ -341,7 +341,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
 | P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
 | P100 | Deleted rows stay beyond their limit | Open | |
-| P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md) |
+| P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md), [2](p101-valid-tables-are-refused.md) |
 | P102 | Valid queries are refused | Partly fixed | [1](p102-valid-queries-are-refused.md) |
 | P103 | Ordinary writes are refused | Partly fixed | [1](p103-ordinary-writes-are-refused.md) |
 | P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |

@@ -12,4 +12,6 @@ Found by an independent test by a model.
 
 **Cost.** A checkpoint is read in ranges, like a data file, and must have its listed size.
 
-**Not bounded.** `delta_kernel` remembers the paths in the commits since the last checkpoint, and parses `_last_checkpoint` and checksum files itself. These count only by the size of the files that are open.
+**Delta Lake's replay.** The first fix left out what `delta_kernel` retains. Five inputs still took a worker past 256 MiB: the paths of the commits since the last checkpoint, a checkpoint's list of sidecars, and 4 MB of JSON in a schema, in `_last_checkpoint` or in a checksum file. The first four are now charged before the crate receives them, and checksum files are not read. Each has a test in `test_table_metadata.py`. The listing of the log is charged too, which has no test.
+
+**Open.** The listing is reserved for keys of ordinary length, so one of many long keys can take several times its reservation before it is measured.

@@ -12,4 +12,4 @@ Found by an independent test by a model.
 
 **Tests.** `operations/test_worker_crashes.py`; simulated-cluster: `builds::worker_crashes`; build: `task_fails_its_build_after_six_workers_only_if_their_last_report_is_a_crash`, `disconnects_fail_a_build_only_if_32_are_a_second_apart`, `leases_on_connections_that_closed_at_once_fail_no_build`, `worker_that_only_reconnects_fails_a_build_after_32_lost_leases`, `long_error_keeps_its_start_and_its_end`.
 
-**Cost.** From its second lost worker on, a task is retried after 250 ms. A build starts no other task while one is isolated. A worker has one more thread and one more message, and ends 500 ms later when it aborts. A task that the kernel kills before its worker has reported its memory fails its build only after 32 losses in different seconds, which can end 128 workers. Restarts of a worker that is over its memory limit count as crashes.
+**Cost.** From its second lost worker on, a task is retried after 250 ms. A build starts no other task while one is isolated. A worker has one more thread and one more message, and ends 500 ms later when it aborts. A task that the kernel kills before its worker has reported its memory fails its build only after 32 losses in different seconds, which can end 128 workers; `known_issues/test_worker_crashes_issues.py` shows that. Restarts of a worker that is over its memory limit count as crashes.
