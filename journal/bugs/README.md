@@ -173,6 +173,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
 | A113 | A dropped table is served during an upgrade | Fixed | [1](a113-stale-reads-under-an-earlier-leader.md) |
+| A114 | An unsigned integer makes a column of CSV text | Fixed | [1](a114-unsigned-integers-become-text.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |

@@ -2,7 +2,7 @@
 
 Found by an independent test by a model.
 
-**How it showed.** `19.99, 5.5, 12.50`, `40.7128, 51.507350` and `0.5, 0.250` were refused, although 0.5.0 read them rightly. So were numbers after a file with only `""` in their column, but not before it. `""` among dates matched `v < '2024-02-01'`.
+**How it showed.** `19.99, 5.5, 12.50`, `40.7128, 51.507350` and `0.5, 0.250` were refused, although 0.5.0 read them rightly. So were numbers after a file with only `""` in their column, but not before it. `""` among dates matched `v < '2024-02-01'`, so a delete of old rows removed those without a date.
 
 **Cause.** Each fix had chosen the rarer reading of an ambiguous field: that padding is a release number, and that `""` is text.
 

@@ -14,8 +14,6 @@ Found by independent tests by a model.
 
 **Tabs** stay refused. PostgreSQL and MySQL write them with backslash escapes and `\N`, which RFC 4180 would store as text.
 
-**A relative.** One integer of 2^63 or more made a column of CSV text, where JSON Lines infers `UInt64`. CSV now does too.
-
 ## Not fixed
 
 Both have an expected failure in `test_input_issues.py`.

@@ -21,6 +21,7 @@ use crate::forwarding::{Forwarder, PendingCopies};
 use crate::key_cache::KeyCache;
 use crate::limits::{WriteLimits, WriterOptions};
 use crate::model_cache::ModelCache;
+use crate::slots::SMALL_INPUT_BYTES;
 use crate::small_write::{
     GroupClient, MAX_GROUPED_BODY_BYTES, MAX_GROUPED_FILTER_BYTES, SmallWrite, WriteContent,
 };
@@ -301,7 +302,9 @@ impl Writer {
         let partition_types = body.partition_types.clone();
         let (input, mut memory) = self.receive_input(body).await?;
         let mut content = None;
-        if self.forwarder.is_some() && input.size_bytes() <= MAX_GROUPED_BODY_BYTES {
+        let is_small =
+            input.size_bytes() <= MAX_GROUPED_BODY_BYTES && input.work_bytes() <= SMALL_INPUT_BYTES;
+        if self.forwarder.is_some() && is_small {
             content = Some(WriteContent::Rows {
                 name,
                 content_type: format.content_type().into(),

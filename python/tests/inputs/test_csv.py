@@ -144,6 +144,11 @@ def test_file_of_a_spreadsheet_reads_like_a_clean_one(
     assert rows == [[1, "a;\nb", 19.99], [2, "1,234", 0.25], [3, "", 2.5]]
 
 
+def test_quotation_mark_within_a_name_does_not_hide_the_end_of_the_header(table, write_csv):
+    write_csv('5" disk;id\r1,5;1\r')
+    assert table.search().select('5" disk').to_list() == [{"id": 1, '5" disk': 1.5}]
+
+
 def test_header_names_the_columns_in_any_case(table, write_csv):
     write_csv(HEADER + "1,a,1\n")
     write_csv("Id,PRICE\n1,2.5\n", "update")

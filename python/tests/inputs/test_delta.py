@@ -226,6 +226,22 @@ def test_skipped_row_between_deleted_rows_widens_no_column(source):
     assert repr([row["price"] for row in read_table(source.table)]) == repr(expected)
 
 
+def test_skipped_rows_in_each_task_of_a_large_file_widen_no_column(source):
+    keys = range(50_000)
+    source.table.add([{"id": key, "revision": 5, "price": -1, "text": "a"} for key in keys[::11]])
+    rows = {"id": keys, "revision": [1] * len(keys), "text": [f"{key:02000}" for key in keys]}
+    rows["price"] = [float(key) if key % 11 and key % 7 else 0.5 for key in keys]
+    properties = deltalake.WriterProperties(max_row_group_size=5000, compression="UNCOMPRESSED")
+    options = {"writer_properties": properties, "target_file_size": 1 << 30}
+    source.write_rows(rows, configuration=WITH_VECTORS, **options)
+    source.delete_positions(source.find_actions("add")[0], keys[::7], "u")
+    status = source.import_rows(mode="upsert", if_greater="revision")
+    assert {stage["name"]: stage["task_count"] for stage in status["stages"]}["rewrite"] > 1
+    actual = source.table.search().select("price").consistency("strong").limit(len(keys)).to_list()
+    expected = [key if key % 11 else -1 for key in keys if key % 7 or key % 11 == 0]
+    assert repr([row["price"] for row in actual]) == repr(expected)
+
+
 def test_invalid_row_is_located_by_its_position_in_the_file(source):
     rows = {"id": range(9), "embedding": [[1.0] * (3 if key == 7 else 2) for key in range(9)]}
     source.write_rows(rows, configuration=WITH_VECTORS)

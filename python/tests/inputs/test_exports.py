@@ -113,6 +113,7 @@ def test_filter_takes_20_000_uuids(table):
     [
         [{"city": "Oslo"}, {"city": "Bergen", "floor": 3}, {"floor": 2.5, "note": "x" * 100}],
         [None, {"city": "Oslo"}, {"floor": 3}],
+        [None, [{"note": "2024-01-31 12:00:00"}, {"note": "soon"}]],
         [[], [{"city": "Oslo"}], [{"city": "Oslo"}, {"floor": 3}]],
     ],
 )

@@ -38,9 +38,11 @@ impl CsvDialect {
             && let Some(&byte) = text.fill_buf()?.first()
         {
             text.consume(1);
+            // Within an unquoted name, such as `5" disk`, a quotation mark is text.
+            let may_open_quote = prefix.last().is_none_or(|it| b",;\"\r\n".contains(it));
             prefix.push(byte);
             match byte {
-                b'"' => is_quoted = !is_quoted,
+                b'"' if is_quoted || may_open_quote => is_quoted = !is_quoted,
                 _ if is_quoted => has_name = true,
                 b',' => has_comma = true,
                 b';' => has_semicolon = true,

@@ -1,11 +1,14 @@
 //! The names that the files of an export have together. Exports omit nulls from their objects, so the
 //! first file may lack a column, or a field of a struct.
 
+use std::mem::discriminant;
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use stagedex_core::Result;
 
 use super::descriptor::Input;
+use super::json_inference::JsonType;
 use super::json_lines::BATCH_VALUE_COUNT;
 use super::json_numbers::RawEntries;
 use super::line_chunks::{LineChunk, LineChunkReader, map_chunks};
@@ -14,8 +17,8 @@ use super::schema_checks::check_column_count;
 /// No timestamp is longer, so any longer text may be replaced by another.
 const MAX_TEXT_BYTES: usize = 80;
 
-/// Has every column of some rows. One that holds objects has the first value of each of their fields, and
-/// the others are null.
+/// Has every column of some rows. One that holds objects has the value of the widest type of each of
+/// their fields, and the others are null.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct ExampleRow(pub Map<String, Value>);
@@ -82,7 +85,7 @@ fn merge_entries(example: &mut Map<String, Value>, entries: Map<String, Value>) 
 
 /// Gives `example` what it lacks of `value`. A list keeps one item.
 fn merge_value(example: &mut Value, value: Value) {
-    if example.is_null() {
+    if example.is_null() || has_wider_type(&value, example) {
         *example = match &value {
             Value::Object(_) => Map::new().into(),
             Value::Array(_) => vec![Value::Null].into(),
@@ -99,6 +102,17 @@ fn merge_value(example: &mut Value, value: Value) {
         }
         _ => {}
     }
+}
+
+/// Whether both are numbers or both are strings, and `value` needs a type that `example` does not.
+fn has_wider_type(value: &Value, example: &Value) -> bool {
+    if !(value.is_number() || value.is_string()) || discriminant(value) != discriminant(example) {
+        return false;
+    }
+    let mut narrow = JsonType::default();
+    _ = narrow.add_value(example, &mut 0);
+    let mut wide = narrow.clone();
+    wide.add_value(value, &mut 0).is_ok() && wide != narrow
 }
 
 fn subtract_entries(
