@@ -2,7 +2,7 @@
 
 import statistics
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
 from ..fleet.api import FleetError, get_table_url, send_request, wait_until
@@ -156,11 +156,28 @@ def measure_busy_rebuild_on_disk(session: Session) -> None:
 
 
 def measure_busy_rebuild_without_room(session: Session) -> None:
-    """The same, on nodes without a disk that together have room for 1.25 times the indexes."""
+    """The same, on nodes without a disk that together have room for 1.25 times the indexes.
+    The queries end if the build has waited for them for --duration, and it must then commit."""
     cluster = session.cluster
     cache_bytes = TIGHT_ROOM_FACTOR * cluster.get_index_bytes() / len(cluster.query_hosts)
     cluster.restart_tier(f"--cache-size={int(cache_bytes)}")
-    measure_busy_rebuild(session, "rebuild without room")
+    rate, version = session.measure_baseline_at(0.7), cluster.describe_table()["version"]
+    name, arguments = f"rebuild without room at {rate} queries a second", cluster.create_arguments()
+
+    def has_wait_reason() -> bool:
+        builds = send_request(f"{get_table_url(arguments)}/builds")["builds"]
+        return any(build["wait_reason"] for build in builds)
+
+    with ThreadPoolExecutor() as pool:
+        with session.measure_event(name, rate=rate, skip_recall=True) as report:
+            appends = pool.submit(append_during_build, arguments, version)
+            build = pool.submit(cluster.run_build)
+            wait_until(lambda: build.done() or has_wait_reason(), "the build ends or waits")
+            wait([build], session.options.duration)
+            appends.result()
+            figure = build.result() if build.done() else "the build waits"
+            report |= {"figure": figure, "max_p99_factor": MAX_BUSY_P99_FACTOR}
+        print(f"after the queries: {build.result()}", flush=True)
 
 
 def measure_rebuilds(session: Session) -> None:
