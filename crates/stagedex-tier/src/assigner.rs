@@ -190,6 +190,12 @@ impl Assigner {
         // Such a node is probably the one that is cut off, so the others get the first chance.
         let is_in_minority = nodes.contains(&own_key) && 2 * available_count < nodes.len();
         let unchanged_duration = self.read_time.unwrap_or(now) - self.change_time;
+        // Such a writer is cut off from more nodes than it reaches, and sees none of their queries.
+        let outnumbers_writer = || {
+            let members = collect_members(node).into_values();
+            !self.record.nodes.contains(&own_key)
+                && members.filter(|it| it.is_available).count() > self.record.nodes.len()
+        };
         let may_write = match self.record.writer {
             None => true,
             Some(_) if is_in_minority => now >= self.change_time + 2 * lease_timeout,
@@ -197,6 +203,7 @@ impl Assigner {
                 writer == own_key
                     || unchanged_duration >= lease_timeout
                     || !(self.has_held_lease || node.peers.may_be_running(writer))
+                    || (!node.peers.may_be_running(writer) && outnumbers_writer())
             }
         };
         if node.get_status().is_leaving {

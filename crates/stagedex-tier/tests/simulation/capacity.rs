@@ -1,10 +1,12 @@
 //! A tier without spare memory or threads slows builds and writers, and not queries.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use stagedex_core::{Schema, Segment};
-use stagedex_simulation::StoreFaults;
+use stagedex_simulation::{Fault, StoreFaults};
 use stagedex_table::{Change, NewRows, Publisher, RowSegments, Settings, TransactionId};
 
 use crate::cluster::{Cluster, MILLISECOND, NODE_MEMORY_BYTES, QueryNode, SECOND};
@@ -289,4 +291,63 @@ fn oversized_table_does_not_keep_a_later_one_from_being_loaded() {
         let report = run_traffic(cluster, &["busy"], |_| true, async {}).await;
         report.assert_undisturbed(10 * MILLISECOND);
     });
+}
+
+#[test]
+fn isolated_node_does_not_make_the_others_unload_a_queried_table() {
+    run_scenario(async |cluster, writer| {
+        (3..6).for_each(|index| cluster.kill_node(index));
+        writer.create_table("other", 3).await;
+        let (tables, healthy_nodes) = ([TABLE, "other"], cluster.list_nodes());
+        let is_entry = |it: &QueryNode| {
+            healthy_nodes
+                .iter()
+                .any(|node| node.node.id() == it.node.id())
+        };
+        run_traffic(
+            cluster,
+            &tables,
+            is_entry,
+            cluster.simulation.sleep(60 * SECOND),
+        )
+        .await;
+        let restart_isolated_node = async {
+            for index in 0..4 {
+                if index > 0 {
+                    cluster.kill_node(6);
+                }
+                cluster.start_node(6).await;
+                cluster.get_node(6).node.set_nodes_reachable(false);
+                cluster.simulation.sleep(30 * SECOND).await;
+            }
+        };
+        let report = run_traffic(cluster, &tables, is_entry, restart_isolated_node).await;
+        report.assert_undisturbed(SECOND);
+    });
+}
+
+/// One endpoint of the store fails, but not that of the assignment.
+#[test]
+#[should_panic(expected = "H107")]
+fn old_owners_keep_their_shards_while_the_loads_of_new_owners_fail() {
+    // `run_scenario` replaces the message of a panic.
+    static HAS_UNLOADED: AtomicBool = AtomicBool::new(false);
+    run_scenario(async |cluster, writer| {
+        writer.rebuild_index(TABLE, 3, SHARD_BYTES / 2).await;
+        (2..6).for_each(|index| cluster.kill_node(index));
+        run_traffic(
+            cluster,
+            &[TABLE],
+            |_| true,
+            cluster.simulation.sleep(60 * SECOND),
+        )
+        .await;
+        let objects = cluster.simulation.object_store();
+        objects.add_persistent_rule(Fault::Fail, |request| request.path().contains("/files/"));
+        join_all((6..12).map(|index| cluster.start_node(index))).await;
+        cluster.simulation.sleep(300 * SECOND).await;
+        let report = run_traffic(cluster, &[TABLE], |_| true, async {}).await;
+        HAS_UNLOADED.fetch_or(report.cold_task_count > 0, Relaxed);
+    });
+    assert!(!HAS_UNLOADED.load(Relaxed), "H107: a shard has no replica");
 }
