@@ -12,9 +12,10 @@ use stagedex_core::{Cancellation, FileRef, FileSource, Result, copy_aligned};
 
 use crate::disk::{Disk, PendingOperations};
 use crate::extents::{ExtentMap, LoadedContent, MAX_REQUEST_BYTES};
+use crate::job_slot::JobSlot;
 use crate::memory::{Evictable, Memory};
 use crate::objects::{CreateObject, ObjectMap};
-use crate::reader::{CacheReader, StoreAccess, create_object};
+use crate::reader::{CacheReader, StoreAccess};
 use crate::shared::{Medium, Shared, align_range};
 
 #[derive(Clone, Debug)]
@@ -37,7 +38,7 @@ pub struct CacheStatistics {
 
 /// Clones share all content.
 #[derive(Clone)]
-pub struct Cache(Arc<Shared>);
+pub struct Cache(Arc<Shared>, Option<Arc<dyn JobSlot>>);
 
 /// Keeps content in the cache. After it is dropped, content in memory stays until it is evicted.
 #[must_use]
@@ -68,7 +69,7 @@ impl Cache {
     /// Adopts what an earlier process left in the directory of `options.disk`.
     pub fn open(store: Arc<dyn FileSource>, options: CacheOptions) -> Result<Self> {
         let open_disk = |(directory, capacity_bytes)| Disk::open(directory, capacity_bytes);
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             store,
             disk: options.disk.map(open_disk).transpose()?.map(Arc::new),
             memory: Memory::new(options.memory_bytes),
@@ -78,7 +79,16 @@ impl Cache {
             disk_read_bytes: AtomicU64::new(0),
             store_read_bytes: AtomicU64::new(0),
             damaged_disk_read_count: AtomicU64::new(0),
-        })))
+            disk_waits: PendingOperations::default(),
+            store_waits: PendingOperations::default(),
+        };
+        Ok(Self(Arc::new(shared), None))
+    }
+
+    /// Returns a handle whose readers report their waits to `slot`.
+    #[must_use]
+    pub fn with_job_slot(&self, slot: Arc<dyn JobSlot>) -> Self {
+        Self(self.0.clone(), Some(slot))
     }
 
     pub fn create_reader<'a>(
@@ -86,7 +96,7 @@ impl Cache {
         access: StoreAccess,
         cancellation: &'a Cancellation,
     ) -> CacheReader<'a> {
-        CacheReader::new(&self.0, access, cancellation)
+        CacheReader::new(&self.0, access, cancellation, self.1.as_deref())
     }
 
     /// Loads `ranges` of `file`. A later read needs no store if it lies within one of them.
@@ -140,8 +150,7 @@ impl Cache {
 
     /// Returns the ages of the oldest pending read and of the oldest pending write of the disk.
     pub fn measure_disk_delays(&self) -> [Duration; 2] {
-        let measure =
-            |disk: &Disk| [&disk.reads, &disk.writes].map(PendingOperations::measure_oldest_age);
+        let measure = |disk: &Disk| [&disk.reads, &disk.writes].map(|it| it.measure_age(0));
         self.0.disk.as_deref().map(measure).unwrap_or_default()
     }
 
@@ -153,7 +162,8 @@ impl Cache {
         create: &mut CreateObject<'_>,
     ) -> Result<Pin> {
         let mut pin = self.create_pin(Medium::Memory);
-        let entry = create_object(&self.0, key, cancellation, create)?;
+        let reader = self.create_reader(StoreAccess::Uncached, cancellation);
+        let entry = reader.create_object(key, create)?;
         pin.entries.push(entry);
         Ok(pin)
     }

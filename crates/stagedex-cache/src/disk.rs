@@ -4,7 +4,7 @@
 //! its content again. The files hold table data, so only the process's user may read them.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -56,10 +56,11 @@ impl PendingOperations {
         result
     }
 
-    pub fn measure_oldest_age(&self) -> Duration {
-        self.0
-            .lock()
-            .first()
+    /// Returns the age of the operation that `older_count` others precede, or zero.
+    pub fn measure_age(&self, older_count: usize) -> Duration {
+        let times = self.0.lock();
+        times
+            .get(older_count)
             .map_or(Duration::ZERO, Instant::elapsed)
     }
 }
@@ -186,12 +187,17 @@ impl Disk {
             if let Ok(key) = u128::from_str_radix(&stem, 16)
                 && path == self.get_path(key)
             {
-                let file = LocalFile {
-                    size_bytes: fs::metadata(&path)?.len(),
-                    ..LocalFile::default()
-                };
-                state.used_bytes += file.size_bytes;
-                state.files.insert(key, file);
+                match File::open(&path).and_then(|file| file.metadata()) {
+                    Ok(metadata) => {
+                        state.used_bytes += metadata.len();
+                        state.files.entry(key).or_default().size_bytes = metadata.len();
+                    }
+                    Err(error) => {
+                        let is_removed = fs::remove_file(&path).is_ok();
+                        let path = path.display();
+                        tracing::warn!(%path, %error, is_removed, "a file of --cache-dir is unreadable");
+                    }
+                }
             }
         }
         self.enforce_capacity(&mut state);

@@ -1,5 +1,6 @@
 //! One job's reads: from memory, else from local disk, else from the store.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +13,7 @@ use stagedex_core::{
 
 use crate::disk_extent::DiskExtent;
 use crate::extents::{Extent, LoadedContent};
+use crate::job_slot::{JobSlot, WaitCause, WaitGuard};
 use crate::objects::{CreateObject, Object, ObjectEntry, PendingObject};
 use crate::shared::{HUGE_PAGE_BYTES, Shared, align_range};
 
@@ -31,6 +33,7 @@ pub struct CacheReader<'a> {
     cache: &'a Shared,
     access: StoreAccess,
     cancellation: &'a Cancellation,
+    slot: Option<&'a dyn JobSlot>,
     /// Set if the buffers become part of an object, which is charged for them.
     object: Option<&'a PendingObject>,
 }
@@ -40,23 +43,14 @@ impl<'a> CacheReader<'a> {
         cache: &'a Shared,
         access: StoreAccess,
         cancellation: &'a Cancellation,
+        slot: Option<&'a dyn JobSlot>,
     ) -> Self {
         Self {
             cache,
             access,
             cancellation,
+            slot,
             object: None,
-        }
-    }
-
-    pub(crate) fn for_object(
-        cache: &'a Shared,
-        cancellation: &'a Cancellation,
-        object: &'a PendingObject,
-    ) -> Self {
-        Self {
-            object: Some(object),
-            ..Self::new(cache, StoreAccess::Uncached, cancellation)
         }
     }
 
@@ -70,7 +64,7 @@ impl<'a> CacheReader<'a> {
             return Ok(object);
         }
         self.check_store_access("an object")?;
-        let entry = create_object(self.cache, key, self.cancellation, create)?;
+        let entry = self.create_object(key, create)?;
         let object = entry.find_value().map(|(object, _)| object.clone());
         self.cache.memory.retain_entry(entry);
         Ok(object.expect("a created entry has a value"))
@@ -85,6 +79,29 @@ impl<'a> CacheReader<'a> {
         }
     }
 
+    /// Returns the entry of `key`, after one thread has run `create` for it.
+    pub(crate) fn create_object(
+        &self,
+        key: u128,
+        create: &mut CreateObject<'_>,
+    ) -> Result<Arc<ObjectEntry>> {
+        let entry = self.cache.objects.get_entry(key);
+        if entry.try_start_creation().is_none() && entry.find_value().is_none() {
+            let _wait = WaitGuard::new(self.slot, WaitCause::Store)?;
+            entry.wait_for_creation(self.cancellation)?;
+        }
+        self.cache.fill_entry_once(&entry, self.cancellation, || {
+            let pending = PendingObject::default();
+            let (object, size_bytes) = create(&CacheReader {
+                access: StoreAccess::Uncached,
+                object: Some(&pending),
+                ..*self
+            })?;
+            Ok(((object, pending.token), size_bytes))
+        })?;
+        Ok(entry)
+    }
+
     fn check_store_access(&self, name: &str) -> Result<()> {
         if self.access == StoreAccess::Forbidden {
             let message = format!("{name} is not cached");
@@ -97,6 +114,9 @@ impl<'a> CacheReader<'a> {
     fn read_loaded(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Option<Bytes>>> {
         let mut buffers = Vec::with_capacity(requests.len());
         let (mut pending_reads, mut disk_read_bytes) = (Vec::new(), 0);
+        let bypasses_disk = LazyCell::new(|| {
+            self.slot.is_some_and(JobSlot::may_bypass_disk) && self.cache.is_disk_congested()
+        });
         for (index, (file, range)) in requests.iter().enumerate() {
             file.check_range(range)?;
             let Some(extent) = self.cache.extents.find_loaded(file, range) else {
@@ -106,6 +126,10 @@ impl<'a> CacheReader<'a> {
             let relative_range = extent.intersect_range(range);
             let buffer = match extent.entry.find_value() {
                 Some(LoadedContent::Memory(content)) => Some(content.slice(relative_range)),
+                Some(LoadedContent::Disk(_)) if *bypasses_disk => {
+                    buffers.push(None);
+                    continue;
+                }
                 Some(LoadedContent::Disk(content)) => {
                     memory::try_grow(range.end - range.start)?;
                     disk_read_bytes += range.end - range.start;
@@ -118,11 +142,17 @@ impl<'a> CacheReader<'a> {
             }
             buffers.push(buffer);
         }
-        // The device has been working on all of these concurrently.
-        for (index, extent) in pending_reads {
-            if let Some(LoadedContent::Disk(content)) = extent.entry.find_value() {
-                buffers[index] = self.read_disk(&requests[index], &extent, content)?;
-            }
+        if !pending_reads.is_empty() {
+            let _wait = WaitGuard::new(self.slot, WaitCause::Disk)?;
+            // The device has been working on all of these concurrently.
+            self.cache.disk_waits.track_operation(|| {
+                for (index, extent) in pending_reads {
+                    if let Some(LoadedContent::Disk(content)) = extent.entry.find_value() {
+                        buffers[index] = self.read_disk(&requests[index], &extent, content)?;
+                    }
+                }
+                Ok::<_, Error>(())
+            })?;
         }
         if disk_read_bytes > 0 {
             let counter = &self.cache.disk_read_bytes;
@@ -144,6 +174,7 @@ impl<'a> CacheReader<'a> {
             return Ok(Some(buffer));
         }
         self.check_store_access(&file.path)?;
+        let _wait = WaitGuard::new(self.slot, WaitCause::Store)?;
         self.cache
             .repair_range((file, extent.range.start), content, range)
     }
@@ -162,10 +193,12 @@ impl<'a> CacheReader<'a> {
                 break;
             };
             self.check_store_access(&file.path)?;
-            self.fetch_extents(&missing)?;
-            for (_, extent) in missing {
-                extent.entry.wait_for_creation(self.cancellation)?;
-            }
+            let _wait = WaitGuard::new(self.slot, WaitCause::Store)?;
+            self.cache.store_waits.track_operation(|| {
+                self.fetch_extents(&missing)?;
+                let mut extents = missing.iter();
+                extents.try_for_each(|(_, it)| it.entry.wait_for_creation(self.cancellation))
+            })?;
         }
         // The thread that fetched a shared extent may not have kept it.
         for extent in covers.iter().flatten() {
@@ -221,6 +254,7 @@ impl FileSource for CacheReader<'_> {
             if let Some(object) = self.object
                 && length >= HUGE_PAGE_BYTES.min(request.0.content_length)
             {
+                let _wait = WaitGuard::new(self.slot, WaitCause::Store)?;
                 *buffer = Some(
                     self.cache
                         .read_for_object(request, object, self.cancellation)?,
@@ -243,22 +277,6 @@ impl FileSource for CacheReader<'_> {
         requests.retain(|(file, range)| self.cache.extents.find_loaded(file, range).is_none());
         self.read_ranges(&requests).map(drop)
     }
-}
-
-/// Returns the entry of `key`, after one thread has run `create` for it.
-pub(crate) fn create_object(
-    cache: &Shared,
-    key: u128,
-    cancellation: &Cancellation,
-    create: &mut CreateObject<'_>,
-) -> Result<Arc<ObjectEntry>> {
-    let entry = cache.objects.get_entry(key);
-    cache.fill_entry_once(&entry, cancellation, || {
-        let pending = PendingObject::default();
-        let (object, size_bytes) = create(&CacheReader::for_object(cache, cancellation, &pending))?;
-        Ok(((object, pending.token), size_bytes))
-    })?;
-    Ok(entry)
 }
 
 /// Returns the content of `range`, without a copy if one extent holds it.

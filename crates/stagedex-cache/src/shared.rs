@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
@@ -13,7 +14,7 @@ use stagedex_core::{
     Result, count_requested_bytes,
 };
 
-use crate::disk::Disk;
+use crate::disk::{Disk, PendingOperations};
 use crate::disk_extent::{DiskExtent, WriteChunk};
 use crate::extents::{ExtentMap, LoadedContent, MAX_REQUEST_BYTES};
 use crate::memory::{Entry, Memory};
@@ -22,6 +23,10 @@ use crate::objects::{ObjectMap, PendingObject};
 /// Content of at least this size gets a mapping of its own. Huge pages load and scan faster, and
 /// the memory returns to the system as soon as the content is dropped.
 pub(crate) const HUGE_PAGE_BYTES: u64 = 2 << 20;
+/// The disk is congested once this many jobs, so not only one large read, have each waited for it
+/// for [`CONGESTED_WAIT`], which is about what a read of a cloud store takes.
+const CONGESTED_JOB_COUNT: usize = 4;
+const CONGESTED_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Medium {
@@ -51,9 +56,18 @@ pub(crate) struct Shared {
     pub disk_read_bytes: AtomicU64,
     pub store_read_bytes: AtomicU64,
     pub damaged_disk_read_count: AtomicU64,
+    /// One for each batch of ranges that a reader waits for.
+    pub disk_waits: PendingOperations,
+    pub store_waits: PendingOperations,
 }
 
 impl Shared {
+    /// Whether jobs wait long for the disk, and longer than for the store.
+    pub fn is_disk_congested(&self) -> bool {
+        let wait = self.disk_waits.measure_age(CONGESTED_JOB_COUNT - 1);
+        wait > CONGESTED_WAIT && wait > self.store_waits.measure_age(CONGESTED_JOB_COUNT - 1)
+    }
+
     pub fn read_store(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
         if requests.is_empty() {
             return Ok(Vec::new());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use stagedex_cache::{Cache, Medium, Pin};
+use stagedex_cache::{Cache, JobSlot, Medium, Pin, WaitCause};
 use stagedex_core::memory::MemoryPool;
 use stagedex_core::{Cancellation, FileRef, Result};
 use stagedex_search::{
@@ -55,6 +55,26 @@ impl SearchBackend {
         let (memory, pools) = (self.memory.clone(), self.pools.clone());
         let start_attempt = move || pools.run_load(load.clone());
         Box::pin(async move { memory.run_job(Duration::MAX, start_attempt).await })
+    }
+}
+
+struct PermitSlot(Arc<Permit>);
+
+impl JobSlot for PermitSlot {
+    fn begin_wait(&self, cause: WaitCause) -> Result<()> {
+        match cause {
+            WaitCause::Disk => self.0.begin_disk_wait(),
+            WaitCause::Store => self.0.begin_store_wait()?,
+        }
+        Ok(())
+    }
+
+    fn end_wait(&self) {
+        self.0.end_wait();
+    }
+
+    fn may_bypass_disk(&self) -> bool {
+        self.0.may_bypass_disk()
     }
 }
 
@@ -194,7 +214,9 @@ impl Backend for SearchBackend {
         shard_indexes: &[u32],
         permit: Permit,
     ) -> BoxFuture<'static, Result<ShardResult>> {
-        let (searcher, snapshot, task) = (self.searcher.clone(), snapshot.clone(), task.clone());
+        let (permit, snapshot, task) = (Arc::new(permit), snapshot.clone(), task.clone());
+        let slot = Arc::new(PermitSlot(permit.clone()));
+        let searcher = Searcher::new(self.cache.with_job_slot(slot));
         let (shard_indexes, class) = (shard_indexes.to_vec(), permit.class());
         let scan_threads = (class == JobClass::Expensive).then(|| {
             let idle_count = self.scan_threads.available_permits() as u32;

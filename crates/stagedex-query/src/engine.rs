@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stagedex_cache::{Cache, CacheStatistics};
 use stagedex_core::memory::MemoryPool;
@@ -55,9 +56,7 @@ impl QueryEngine {
             network_pool: ThreadPool::for_network(thread_count.div_ceil(4))?,
         });
         let cache = Cache::open(files, options.cache.clone())?;
-        // A cheap query may wait for the local disk.
-        let threads_per_core = if options.cache.disk.is_some() { 2 } else { 1 };
-        let pools = ThreadPools::new(threads_per_core * thread_count)?;
+        let pools = ThreadPools::new(thread_count, options.cache.disk.is_some())?;
         let memory = options.memory.clone();
         let backend = Arc::new(SearchBackend::new(
             cache,
@@ -96,23 +95,33 @@ impl QueryEngine {
         request: QueryRequest,
         format: OutputFormat,
     ) -> Result<QueryOutput, QueryError> {
-        self.run_profiled_query(table, request, format, SharedProfile::default())
+        self.run_profiled_query(table, request, format, SharedProfile::default(), false)
             .await
     }
 
     /// Like [`Self::run_query`]. `profile` receives each finished step, also if a later one fails.
+    /// A query that `is_cache_only` fails with `Overloaded` instead of waiting for the store.
     pub async fn run_profiled_query(
         &self,
         table: &str,
         request: QueryRequest,
         format: OutputFormat,
         profile: SharedProfile,
+        is_cache_only: bool,
     ) -> Result<QueryOutput, QueryError> {
         request.validate()?;
         let environment = self.0.store.environment();
         let (arrival_time, timeout) = (environment.now(), request.get_timeout());
         let (deadline, is_exact) = (arrival_time + timeout, request.version.is_some());
-        let lease = match self.select_version(table, &request, deadline).await {
+        let selection = self.select_version(table, &request, deadline);
+        let selected = if is_cache_only {
+            selection
+                .now_or_never()
+                .ok_or_else(create_cache_only_error)?
+        } else {
+            selection.await
+        };
+        let lease = match selected {
             Err(error) if error.is_retryable() && environment.now() >= deadline => {
                 let context = format!("the query exceeded timeout_ms = {}", timeout.as_millis());
                 return Err(error.with_context(context).into());
@@ -121,6 +130,9 @@ impl QueryEngine {
         };
         let mut session = self.0.tier.start_session(table, &lease, deadline);
         session.record_query();
+        if is_cache_only {
+            session.forbid_store_reads();
+        }
         if let Some(build) = lease.staged_build() {
             let loading = lease.protect(session.apply_staged_build(build));
             let remaining_time = deadline.saturating_sub(environment.now());
@@ -141,6 +153,12 @@ impl QueryEngine {
         let result = environment.timeout(remaining_time, work).await;
         // On a busy machine, the work can end after the deadline but before its timer fires.
         let result = result.filter(|result| result.is_err() || environment.now() <= deadline);
+        let result = result.map(|result| {
+            result.map_err(|error| match error.kind {
+                ErrorKind::NotCached if is_cache_only => create_cache_only_error(),
+                _ => error,
+            })
+        });
         let (duration, metrics) = (environment.now() - arrival_time, self.peers().metrics());
         let SessionTimes {
             parts: mut times,
@@ -351,8 +369,13 @@ impl QueryEngine {
             let (step, step_time) = if is_cheap {
                 advance_query(&state)?
             } else {
-                // A merge costs no more than the task whose results it merges.
-                task_cost.holds_input = !state.lock().1.is_empty();
+                {
+                    // Apart from facets, a merge costs no more than the task whose results it merges.
+                    let results = &state.lock().1;
+                    task_cost.holds_input = !results.is_empty();
+                    let facet_time = Query::estimate_facet_merge_time(results);
+                    task_cost.cpu_time = task_cost.cpu_time.max(facet_time);
+                }
                 // A step consumes its input, so it cannot restart after a cheap job's CPU budget.
                 let interest = Arc::new(());
                 let job = session.run_job(task_cost, |permit| {
@@ -396,6 +419,11 @@ impl QueryEngine {
             }
         }
     }
+}
+
+fn create_cache_only_error() -> Error {
+    let message = "the node has reached its limit of concurrent queries that wait for the store";
+    Error::new(ErrorKind::Overloaded, message)
 }
 
 fn create_timeout_error(timeout: Duration) -> Error {

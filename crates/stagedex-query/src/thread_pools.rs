@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use stagedex_core::thread_priority::{lower_thread_priority, record_foreground_job};
 use stagedex_core::timing::{get_thread_cpu_time, measure_thread};
 use stagedex_core::{Cancellation, Error, ErrorKind, Result, memory};
-use stagedex_tier::{COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, Permit};
+use stagedex_tier::{
+    COLD_SLOT_COUNT, JobClass, MAX_RUNNING_LOAD_COUNT, MAX_SUSPENDED_JOB_COUNT, Permit,
+};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::load_cores::LoadCores;
@@ -78,7 +80,10 @@ pub(crate) struct ThreadPools {
 }
 
 impl ThreadPools {
-    pub fn new(foreground_thread_count: usize) -> Result<Self> {
+    pub fn new(thread_count: usize, has_disk: bool) -> Result<Self> {
+        let suspended_count = if has_disk { MAX_SUSPENDED_JOB_COUNT } else { 0 };
+        // A job that gets the slot of a suspended one must not wait for that one's thread.
+        let foreground_thread_count = (1 + usize::from(has_disk)) * thread_count + suspended_count;
         Ok(Self {
             load_cores: Arc::new(LoadCores::new()),
             load_cpu_time: Arc::default(),
@@ -90,7 +95,7 @@ impl ThreadPools {
             )?,
             background: ThreadPool::for_background(
                 "query-slow",
-                COLD_SLOT_COUNT + 2 * foreground_thread_count + SPARE_THREAD_COUNT,
+                COLD_SLOT_COUNT + 4 * thread_count + suspended_count + SPARE_THREAD_COUNT,
             )?,
             loads: ThreadPool::for_background("load", MAX_RUNNING_LOAD_COUNT)?,
         })
@@ -99,9 +104,10 @@ impl ThreadPools {
     /// Runs `work` as `permit`'s class requires. Dropping the future cancels it.
     pub fn run_job<T: Send + 'static>(
         &self,
-        permit: Permit,
+        permit: impl Into<Arc<Permit>>,
         work: impl FnOnce(&Cancellation) -> Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
+        let permit = permit.into();
         let (pool, priority) = match permit.class() {
             JobClass::Cheap => (&self.foreground, Priority::Foreground),
             JobClass::Cold | JobClass::Expensive => (&self.background, Priority::Background),
@@ -227,7 +233,7 @@ mod tests {
             let environment: SharedEnvironment = Arc::new(SystemEnvironment);
             Self {
                 admission: Admission::new(&environment, &TierMetrics::default(), 1),
-                pools: ThreadPools::new(1).unwrap(),
+                pools: ThreadPools::new(1, false).unwrap(),
                 cost: Cost {
                     cpu_time,
                     ..Cost::default()
@@ -262,7 +268,7 @@ mod tests {
 
     #[tokio::test]
     async fn running_load_reports_its_cpu_time_only_while_it_computes() {
-        let pools = ThreadPools::new(1).unwrap();
+        let pools = ThreadPools::new(1, false).unwrap();
         let total = pools.load_cpu_time.clone();
         let load = pools.run_load(move |cancellation| {
             std::thread::sleep(4 * CPU_SAMPLE_INTERVAL);

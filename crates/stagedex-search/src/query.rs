@@ -34,6 +34,7 @@ use crate::vector_key::create_absent_key_error;
 const MAX_CHEAP_REQUEST_BYTES: usize = 1024;
 const MAX_CHEAP_HIT_COUNT: usize = 2000;
 const MAX_CHEAP_COLUMN_BYTES: usize = 128 << 10;
+const FACET_ENTRY_MERGE_TIME: Duration = Duration::from_nanos(500);
 
 pub enum Step {
     /// Run `task` on each of the shards, in any grouping. `cost` is that of one shard.
@@ -188,6 +189,16 @@ impl Query {
         !matches!(self.stage, Stage::Search(Some(_)))
             && hit_count <= MAX_CHEAP_HIT_COUNT
             && column_bytes <= MAX_CHEAP_COLUMN_BYTES
+    }
+
+    /// The estimate of a task cannot include this, since it does not know the number of distinct values.
+    pub fn estimate_facet_merge_time(results: &[ShardResult]) -> Duration {
+        let entry_counts = results.iter().map(|result| match &result.output {
+            ShardOutput::Candidates(it) => it.collected.count_facet_entries(),
+            ShardOutput::Complete(_, collected, _) => collected.count_facet_entries(),
+            _ => 0,
+        });
+        FACET_ENTRY_MERGE_TIME.mul_f64(entry_counts.sum::<usize>() as f64)
     }
 
     /// Returns the next step. The first call gets no results. Each later one gets results that

@@ -4,24 +4,29 @@
 //! and only a flow whose own queue is too long is refused. So neither expensive queries nor one
 //! table's backlog delay the others.
 
+mod permit;
+
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
-use stagedex_core::timing::TimeParts;
 use stagedex_core::{Error, ErrorKind, Result, SharedEnvironment};
 
+pub use self::permit::Permit;
+use self::permit::QueueTime;
 use crate::metrics::{TierMetrics, create_labels};
 use crate::usage::{ClassLoad, JobTimes, UsageMeter, compute_cost_range, compute_load_weight};
 
 pub(crate) const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(20);
 pub const COLD_SLOT_COUNT: usize = 128;
+/// Each job that waits for the disk without a slot needs a further thread.
+pub const MAX_SUSPENDED_JOB_COUNT: usize = 64;
 /// A backlog that is younger than this, and drains within it, is never refused.
 pub(crate) const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
 const MIN_RATE_JOBS_PER_SLOT: usize = 8;
@@ -86,6 +91,9 @@ pub struct Cost {
     /// Whether the job's input takes memory while it waits. Such a job is first in its queue.
     #[serde(skip)]
     pub holds_input: bool,
+    /// Whether the job may fail with `NotCached`, or read the store, instead of a congested disk.
+    #[serde(skip)]
+    pub may_bypass_disk: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +104,7 @@ pub enum JobClass {
     /// It may wait for the store.
     Cold,
     /// It may compute for any time at a low priority, and wait for the store if
-    /// [`Permit::may_read_store`].
+    /// [`Permit::may_read_store`] and [`Permit::begin_store_wait`] allow it.
     Expensive,
 }
 
@@ -109,43 +117,6 @@ impl JobClass {
             Self::Cold => "cold",
             Self::Expensive => "expensive",
         }
-    }
-}
-
-/// The right to run one job.
-pub struct Permit {
-    queue: Arc<Queue>,
-    job: Job,
-    start_time: Duration,
-    /// [`UsageMeter::service_time`] at `start_time`.
-    start_service_time: Duration,
-    pub(crate) thread_times: Arc<OnceLock<TimeParts>>,
-}
-
-impl Permit {
-    pub fn class(&self) -> JobClass {
-        self.queue.class
-    }
-
-    /// Returns the time from the job's arrival to this permit, an attempt in another class included.
-    pub fn get_wait_time(&self) -> Duration {
-        self.start_time - self.job.arrival_time
-    }
-
-    /// Reports what the job's thread spent its time on.
-    pub fn record_thread_times(&self, times: TimeParts) {
-        self.thread_times.get_or_init(|| times);
-    }
-
-    /// If false, a job that needs the store must fail with `NotCached`.
-    pub fn may_read_store(&self) -> bool {
-        self.job.may_read_store
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.queue.release_job(&self.job, self.start_service_time);
     }
 }
 
@@ -166,7 +137,7 @@ impl Job {
 
 struct Flow {
     waiters: VecDeque<(Job, oneshot::Sender<Permit>)>,
-    /// The flow with the least is served next.
+    /// The flow with the least is served next. A job adds its estimate, and the time used replaces that.
     virtual_time: Duration,
     /// When the queue was last empty, and the number of jobs that have left it since.
     start_time: Duration,
@@ -179,6 +150,8 @@ struct State {
     flows: BTreeMap<FlowKey, Flow>,
     running_counts: BTreeMap<Arc<str>, usize>,
     running_count: usize,
+    /// The jobs that wait for the disk or the store. They do not count as running.
+    suspended_count: usize,
     virtual_time: Duration,
     meter: UsageMeter,
 }
@@ -189,6 +162,8 @@ struct Queue {
     thread_count: usize,
     environment: SharedEnvironment,
     metrics: TierMetrics,
+    /// Bounds the jobs of this queue that read the store, since they free their slots meanwhile.
+    store_queue: Option<Arc<Queue>>,
     state: Mutex<State>,
 }
 
@@ -196,8 +171,8 @@ impl Queue {
     async fn acquire_permit(self: &Arc<Self>, job: Job, deadline: Duration) -> Result<Permit> {
         let receiver = {
             let (mut state, now) = (self.state.lock(), self.environment.now());
-            if self.find_next_flow(&state).is_none() && self.can_start(&state, &job) {
-                return Ok(self.start_job(&mut state, job, now));
+            if let Some(permit) = self.try_start_job(&mut state, &job) {
+                return Ok(permit);
             }
             let virtual_time = state.virtual_time;
             let flow = state.flows.entry(compute_flow_key(&job.table, job.cost));
@@ -242,7 +217,7 @@ impl Queue {
         let min_rate_job_count = MIN_RATE_JOBS_PER_SLOT * self.slot_count;
         let has_rate = flow.dequeued_count as usize >= min_rate_job_count;
         let is_burst = duration < MAX_BURST_DURATION && (delay < MAX_BURST_DURATION || !has_rate);
-        // Expensive jobs hold their slots during a store outage, which `delay` mistakes for slow jobs.
+        // Jobs hold the slots of `store_queue` during an outage, which `delay` mistakes for slow jobs.
         let may_be_stalled =
             self.class == JobClass::Expensive && !has_rate && length < min_rate_job_count;
         if self.class == JobClass::Cold || is_burst || may_be_stalled || now + 2 * delay <= deadline
@@ -260,7 +235,7 @@ impl Queue {
         Err(Error::new(ErrorKind::Overloaded, message))
     }
 
-    /// Jobs that may wait for the store leave a quarter of the slots to other tables.
+    /// Jobs that may take long leave a quarter of the slots to other tables.
     fn has_table_slot(&self, state: &State, table: &str) -> bool {
         let running_count = state.running_counts.get(table).copied().unwrap_or(0);
         self.class == JobClass::Cheap || running_count < self.slot_count * 3 / 4
@@ -277,37 +252,66 @@ impl Queue {
         Some(key.clone())
     }
 
-    fn start_job(self: &Arc<Self>, state: &mut State, job: Job, now: Duration) -> Permit {
-        state.running_count += 1;
-        state
-            .meter
-            .set_running_count(state.running_count, self.thread_count, now);
-        *state.running_counts.entry(job.table.clone()).or_default() += 1;
-        Permit {
-            queue: self.clone(),
-            job,
-            start_time: now,
-            start_service_time: state.meter.service_time,
-            thread_times: Arc::default(),
-        }
+    fn try_start_job(self: &Arc<Self>, state: &mut State, job: &Job) -> Option<Permit> {
+        let is_next = self.find_next_flow(state).is_none() && self.can_start(state, job);
+        is_next.then(|| self.start_job(state, job.clone()))
     }
 
-    fn release_job(self: &Arc<Self>, job: &Job, start_service_time: Duration) {
-        let (mut state, now) = (self.state.lock(), self.environment.now());
-        state.running_count -= 1;
-        let (running_count, meter) = (state.running_count, &mut state.meter);
-        meter.set_running_count(running_count, self.thread_count, now);
-        meter.record_job(now);
-        let time = meter.service_time - start_service_time;
-        meter
-            .job_times
-            .record_job(&job.table, job.cost, time, job.estimate_time());
-        if self.class != JobClass::Cold {
+    fn start_job(self: &Arc<Self>, state: &mut State, job: Job) -> Permit {
+        let start = self.update_running_count(state, &job, 1);
+        Permit::new(self.clone(), job, start)
+    }
+
+    /// Takes or frees a slot for `job`, and returns the current time.
+    fn update_running_count(&self, state: &mut State, job: &Job, change: isize) -> QueueTime {
+        let (time, meter) = (self.environment.now(), &mut state.meter);
+        state.running_count = state.running_count.saturating_add_signed(change);
+        meter.set_running_count(state.running_count, self.thread_count, time);
+        let count = state.running_counts.entry(job.table.clone()).or_default();
+        *count = count.saturating_add_signed(change);
+        if *count == 0 {
+            state.running_counts.remove(&job.table);
+        }
+        let service_time = meter.service_time;
+        QueueTime { time, service_time }
+    }
+
+    fn suspend_job(self: &Arc<Self>, job: &Job, is_store_wait: bool) -> Option<QueueTime> {
+        let mut state = self.state.lock();
+        if !is_store_wait && state.suspended_count >= MAX_SUSPENDED_JOB_COUNT {
+            return None;
+        }
+        state.suspended_count += 1;
+        let start = self.update_running_count(&mut state, job, -1);
+        if !state.flows.is_empty() {
+            drop(state);
+            self.start_waiting_jobs();
+        }
+        Some(start)
+    }
+
+    fn resume_job(&self, job: &Job) -> QueueTime {
+        let mut state = self.state.lock();
+        state.suspended_count -= 1;
+        self.update_running_count(&mut state, job, 1)
+    }
+
+    /// `wait_time` is the time for which the job was suspended. It makes the node slow, but not busy.
+    fn release_job(self: &Arc<Self>, job: &Job, start_service_time: Duration, wait_time: Duration) {
+        let mut state = self.state.lock();
+        let end = self.update_running_count(&mut state, job, -1);
+        let (time, meter) = (end.service_time - start_service_time, &mut state.meter);
+        meter.record_job(wait_time, end.time);
+        let (job_times, estimate) = (&mut meter.job_times, job.estimate_time());
+        job_times.record_job(&job.table, job.cost, time + wait_time, estimate);
+        // The jobs of the other queues mostly wait for the store.
+        if self.class == JobClass::Cheap || self.store_queue.is_some() {
             meter.thread_usage.record_job(&job.table, time);
         }
-        match state.running_counts.get_mut(&job.table) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(state.running_counts.remove(&job.table)),
+        let min_virtual_time = state.virtual_time;
+        if let Some(flow) = state.flows.get_mut(&compute_flow_key(&job.table, job.cost)) {
+            let virtual_time = (flow.virtual_time + time).saturating_sub(estimate);
+            flow.virtual_time = virtual_time.max(min_virtual_time);
         }
         if !state.flows.is_empty() {
             drop(state);
@@ -343,7 +347,7 @@ impl Queue {
                 state.flows.remove(&key);
             }
             if !is_cancelled {
-                return Some((self.start_job(state, job, self.environment.now()), sender));
+                return Some((self.start_job(state, job), sender));
             }
         }
     }
@@ -364,24 +368,26 @@ impl Admission {
         metrics: &TierMetrics,
         thread_count: usize,
     ) -> Self {
-        let create_queue = |class, slot_count| {
+        let create_queue = |class, slot_count, store_queue| {
             Arc::new(Queue {
                 class,
                 slot_count,
                 thread_count,
                 environment: environment.clone(),
                 metrics: metrics.clone(),
+                store_queue,
                 state: Mutex::default(),
             })
         };
         // With a second job for each thread, a thread need not wait for the next to be admitted.
         let slot_count = 2 * thread_count;
+        let store_queue = create_queue(JobClass::Expensive, slot_count.max(4), None);
         Self {
             job_count: AtomicU64::new(0),
             failed_count: AtomicU64::new(0),
-            cheap: create_queue(JobClass::Cheap, slot_count),
-            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT),
-            expensive: create_queue(JobClass::Expensive, slot_count.max(4)),
+            cheap: create_queue(JobClass::Cheap, slot_count, None),
+            cold: create_queue(JobClass::Cold, COLD_SLOT_COUNT, None),
+            expensive: create_queue(JobClass::Expensive, slot_count.max(4), Some(store_queue)),
         }
     }
 
@@ -470,7 +476,16 @@ impl Admission {
         }
         let labels = create_labels(&[("table", table), ("class", queue.class.as_str())]);
         queue.metrics.slow_jobs.get_or_create(&labels).inc();
-        self.record_result(run(queue.acquire_permit(job, deadline).await?).await)
+        let result = run(queue.acquire_permit(job.clone(), deadline).await?).await;
+        let is_declined = matches!(&result, Err(error) if error.kind == ErrorKind::NotCached);
+        let store_queue = queue.store_queue.as_ref();
+        let Some(store_queue) = store_queue.filter(|_| is_declined && job.may_read_store) else {
+            return self.record_result(result);
+        };
+        let store_permit = store_queue.acquire_permit(job.clone(), deadline).await?;
+        let permit = queue.acquire_permit(job, deadline).await?;
+        *permit.store_permit.lock() = Some(Box::new(store_permit));
+        self.record_result(run(permit).await)
     }
 
     fn record_result<T>(&self, result: Result<T>) -> Result<T> {

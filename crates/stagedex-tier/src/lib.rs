@@ -58,7 +58,7 @@ mod switchover;
 mod tier;
 mod usage;
 
-pub use admission::{Admission, COLD_SLOT_COUNT, Cost, JobClass, Permit};
+pub use admission::{Admission, COLD_SLOT_COUNT, Cost, JobClass, MAX_SUSPENDED_JOB_COUNT, Permit};
 pub use backend::{Backend, DiskDelays, Placement, Resource, ResourceKind};
 pub use description::NodeDescription;
 pub use health::{Health, Impairment};

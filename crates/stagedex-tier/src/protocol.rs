@@ -249,6 +249,8 @@ pub(crate) struct TaskRequest {
     pub timeout: Duration,
     /// Otherwise a node that is still loading fails with `NotCached`, since another may be warm.
     pub is_forced: bool,
+    /// See [`crate::Session::forbid_store_reads`].
+    pub is_cache_only: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -292,6 +292,7 @@ impl<B: Backend> Node<B> {
             staged_build: request.staged_build.clone(),
             view,
             deadline: self.environment().now() + request.timeout,
+            is_cache_only: request.is_cache_only,
             answering_peers: Mutex::default(),
             permit: OnceCell::new(),
             times: Mutex::default(),

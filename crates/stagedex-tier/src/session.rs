@@ -38,6 +38,7 @@ pub struct Session<B: Backend> {
     pub(crate) staged_build: Option<StagedBuild>,
     pub(crate) view: Arc<View<B>>,
     pub(crate) deadline: Duration,
+    pub(crate) is_cache_only: bool,
     pub(crate) answering_peers: Mutex<Vec<Arc<Peer>>>,
     pub(crate) permit: OnceCell<QueryPermit>,
     pub(crate) times: Mutex<SessionTimes>,
@@ -92,6 +93,11 @@ impl<B: Backend> Session<B> {
         self.view = loading.await?;
         self.staged_build = Some(build.clone());
         Ok(())
+    }
+
+    /// Makes a task that no node can answer from its cache fail with `NotCached`.
+    pub fn forbid_store_reads(&mut self) {
+        self.is_cache_only = true;
     }
 
     pub fn get_times(&self) -> SessionTimes {
@@ -181,12 +187,14 @@ impl<B: Backend> Session<B> {
         cost: Cost,
         is_forced: bool,
     ) -> Result<(B::TaskResult, TimeParts)> {
+        let has_store = !self.is_cache_only && !self.table.is_stale();
         let may_read_store =
-            || is_forced || (!self.table.is_stale() && self.has_loaded(shard_indexes));
+            || (is_forced && !self.is_cache_only) || (has_store && self.has_loaded(shard_indexes));
         let shard_count = shard_indexes.len() as u32;
         let cost = Cost {
             cpu_time: cost.cpu_time * shard_count,
             shard_count,
+            may_bypass_disk: has_store,
             ..cost
         };
         let (node, table) = (&self.node, &self.table.name);
@@ -445,6 +453,7 @@ impl<B: Backend> Session<B> {
                 cost: call.cost,
                 timeout: self.get_remaining_time(),
                 is_forced: attempt.is_forced(),
+                is_cache_only: self.is_cache_only,
             });
             let is_large = call.has_large_result();
             match peer.send_request(&request, is_large).await? {

@@ -123,6 +123,7 @@ impl<B: Backend> Tier<B> {
             version: *lease.record(),
             staged_build: None,
             deadline,
+            is_cache_only: false,
             answering_peers: Mutex::default(),
             permit: OnceCell::new(),
             times: Mutex::default(),

@@ -126,7 +126,9 @@ impl UsageMeter {
         (self.running_count, self.busy_thread_count) = (running_count as u32, busy_thread_count);
     }
 
-    pub fn record_job(&mut self, now: Duration) {
+    /// `wait_time` is the part of the job in which it did not count as running.
+    pub fn record_job(&mut self, wait_time: Duration, now: Duration) {
+        self.recent_busy_seconds += wait_time.as_secs_f64();
         self.recent_job_count += 1.0;
         self.progress_time = now;
     }

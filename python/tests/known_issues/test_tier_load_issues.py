@@ -1,12 +1,10 @@
 """Open bugs in the admission, loading and health of the query tier."""
 
-import contextlib
 import threading
 import time
 
 import numpy as np
 from harness import (
-    MIN_NODE_MEMORY_MIB,
     create_products,
     create_vectors,
     poll_until,
@@ -17,28 +15,6 @@ from stagedex import VectorIndex
 from . import mark_known_issue
 from .measurements import get_cpu_seconds
 from .tables import wait_until_loaded
-
-
-@mark_known_issue("H103: queries that wait for the store use up the memory for request bodies")
-def test_cached_query_is_answered_beside_uncached_ones_in_a_store_outage(testbed):
-    coordinator = testbed.start_coordinator()
-    testbed.start_worker()
-    coordinator.create_table(create_products(0, 5000, 768), VectorIndex("embedding"))
-    node = testbed.start_query_node(memory_limit_mib=MIN_NODE_MEMORY_MIB, store_proxy=True)
-    query = {"vector": create_vectors(1, 768)[0].as_py(), "columns": ["id", "title"]}
-    node.send_query(**query, consistency="strong").require_success()
-    wait_until_loaded(node)
-    node.store_proxy.refuse_requests()
-    assert node.send_query(**query).status == 200
-    uncached_query = query | {"columns": ["embedding"]}
-    with contextlib.ExitStack() as connections:
-        for _ in range(30):
-            for _ in range(50):
-                with contextlib.suppress(OSError):
-                    connections.enter_context(node.start_post("query", uncached_query))
-            time.sleep(0.2)
-            response = node.send_query(**query)
-            assert response.status == 200, response.body
 
 
 @mark_known_issue("H117: on a full tier, a rebuild displaces loaded columns and replicas")

@@ -1,11 +1,14 @@
 //! A query pays its own cost.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use stagedex_core::ErrorKind;
+use stagedex_simulation::Simulation;
+use stagedex_tier::{Admission, Cost, Permit, TierMetrics};
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND, THREAD_COUNT};
 use crate::load::{CPU_TIME, run_load, run_load_scenario};
@@ -223,4 +226,82 @@ fn backlog_that_drains_for_over_two_seconds_is_not_refused() {
         assert_eq!(base.errors.first(), None);
         assert_eq!(backlog.into_iter().flatten().find_map(Result::err), None);
     });
+}
+
+/// The jobs of one table take 30 times their estimate.
+#[test]
+fn tables_share_the_time_that_their_jobs_have_used() {
+    let simulation = Simulation::new(0);
+    let environment = simulation.environment();
+    let admission = Admission::new(&environment, &TierMetrics::default(), 1);
+    let cost = Cost {
+        cpu_time: MILLISECOND,
+        ..Cost::default()
+    };
+    let run_jobs = async |table: &str, duration: Duration| {
+        let (table, mut used_time) = (table.into(), Duration::ZERO);
+        let run = async |_permit| Ok(environment.sleep(duration).await);
+        while environment.now() < 10 * SECOND {
+            let job = admission.run_job(&table, cost, Duration::MAX, || true, run);
+            job.await.unwrap();
+            used_time += duration;
+        }
+        used_time
+    };
+    let run_clients = async |table, duration| {
+        let times = join_all((0..8).map(|_| run_jobs(table, duration))).await;
+        times.into_iter().sum::<Duration>()
+    };
+    simulation.block_on(async {
+        let (long_time, short_time) = futures::join!(
+            run_clients("long", 30 * MILLISECOND),
+            run_clients("short", MILLISECOND)
+        );
+        assert!(
+            long_time < short_time * 5 / 4,
+            "{long_time:?} {short_time:?}"
+        );
+    });
+}
+
+#[test]
+fn jobs_that_wait_leave_their_slots_to_others() {
+    for (cpu_time, is_store_wait) in [(MILLISECOND, false), (SECOND, false), (SECOND, true)] {
+        let simulation = Simulation::new(0);
+        let environment = simulation.environment();
+        let admission = Admission::new(&environment, &TierMetrics::default(), 1);
+        let (table, max_waiting_count) = (TABLE.into(), Cell::new(0));
+        let waiting_count = Cell::new(0);
+        let cost = Cost {
+            cpu_time,
+            ..Cost::default()
+        };
+        let wait = async |permit: Permit| {
+            if is_store_wait {
+                permit.begin_store_wait()?;
+            } else {
+                permit.begin_disk_wait();
+            }
+            waiting_count.set(waiting_count.get() + 1);
+            max_waiting_count.set(max_waiting_count.get().max(waiting_count.get()));
+            environment.sleep(30 * SECOND).await;
+            waiting_count.set(waiting_count.get() - 1);
+            permit.end_wait();
+            Ok(())
+        };
+        let waiting_jobs =
+            (0..20).map(|_| admission.run_job(&table, cost, Duration::MAX, || true, wait));
+        let cached_job = async {
+            environment.sleep(2 * SECOND).await;
+            let run = async |permit: Permit| Ok(permit.get_wait_time());
+            let job = admission.run_job(&table, cost, Duration::MAX, || true, run);
+            assert_eq!(job.await, Ok(Duration::ZERO));
+            assert!(admission.measure_utilization() < 0.01);
+        };
+        simulation.block_on(async {
+            let (results, ()) = futures::join!(join_all(waiting_jobs), cached_job);
+            assert_eq!(results, vec![Ok(()); 20]);
+        });
+        assert_eq!(max_waiting_count.get(), if is_store_wait { 3 } else { 20 });
+    }
 }

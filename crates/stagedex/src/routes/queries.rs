@@ -72,7 +72,8 @@ async fn query_table(
     let may_wait_for_store = request.consistency == Some(Consistency::Strong)
         || request.staged_build.is_some()
         || request.version.or(request.min_version).is_some();
-    if may_wait_for_store && reserved_room.is_some() {
+    let is_cache_only = reserved_room.is_some();
+    if may_wait_for_store && is_cache_only {
         let message = "the node has reached its limit of concurrent queries with strong consistency, version, min_version or staged_build";
         return Err(Error::new(ErrorKind::Overloaded, message).into());
     }
@@ -89,12 +90,16 @@ async fn query_table(
     });
     let output = match &node.queries {
         QueryService::Local(engine) => {
-            let query = engine.run_profiled_query(&table, request, format, profile);
+            let query = engine.run_profiled_query(&table, request, format, profile, is_cache_only);
             let mut output = EncodedOutput::from(query.await?);
             output.body = engine.memory().track_buffer(output.body);
             output
         }
-        QueryService::Remote(forwarder) => forwarder.run_query(table, request, format).await?,
+        QueryService::Remote(forwarder) => {
+            forwarder
+                .run_query(table, request, format, is_cache_only)
+                .await?
+        }
     };
     let EncodedOutput { staleness_ms, body } = output;
     node.query_staleness.observe(staleness_ms as f64 / 1000.0);

@@ -101,6 +101,7 @@ enum ForwardedRequest {
         table: String,
         request: Box<QueryRequest>,
         format: OutputFormat,
+        is_cache_only: bool,
     },
     Verify(String, VerifyRequest),
 }
@@ -162,9 +163,16 @@ async fn answer_forwarded_request(
             table,
             request,
             format,
+            is_cache_only,
         } => {
             let record = query_log.start_query(request_id, table.clone());
-            let query = engine.run_profiled_query(&table, *request, format, record.profile.clone());
+            let query = engine.run_profiled_query(
+                &table,
+                *request,
+                format,
+                record.profile.clone(),
+                is_cache_only,
+            );
             let result = query.await;
             let error = result.as_ref().err().cloned();
             record.finish_query(error.map(|error| ApiError::from(error).0));
@@ -212,6 +220,7 @@ impl QueryForwarder {
         table: String,
         request: QueryRequest,
         format: OutputFormat,
+        is_cache_only: bool,
     ) -> Result<EncodedOutput, QueryError> {
         let timeout = request.get_timeout().max(MIN_TIMEOUT);
         let request = ForwardedRequest::Query {
@@ -219,6 +228,7 @@ impl QueryForwarder {
             table,
             request: Box::new(request),
             format,
+            is_cache_only,
         };
         let (start_time, has_response) = (Instant::now(), AtomicBool::new(false));
         let hedge_delay = timeout.mul_f64(HEDGE_TIMEOUT_FRACTION);
