@@ -44,7 +44,5 @@ The programs had no LTO, and the machine's load average was 70 to 200. Each run 
 - For about a second after the commit, tasks go first to the owners of the old version, which decline them.
 - A change of the shard count, and a shard with one owner, still displace read columns once the switch starts.
 - While the shard count changes, the assignment can leave a served shard one owner. The first rule predicted that, but an independent test by a model showed that further nodes then never end the wait, since each also owns the served shard. The prediction is now at most that of a switch in halves, so such a switch can still overload a node. The assignment should keep as many served owners as the load needs.
-- No small files are compacted while a rebuild is open, and now also while it waits: 445 after 43 s of 20 appends a second.
 - [On a fleet](fleet-400-workers.md), a tier whose `fit` was `insufficient` refused 0.7% of its queries in a rebuild that followed a change of its shard count.
 - A rebuild of the same shard count no longer makes the assignment unload other tables.
-- `benchmarks.events` was not run. By the rule above, the build of its `busy-rebuild-without-room` now waits for as long as the load lasts.

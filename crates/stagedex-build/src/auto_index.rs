@@ -29,8 +29,10 @@ pub(crate) fn is_auto_index_due(state: &TableState) -> bool {
     else {
         return false;
     };
-    let is_compaction_due =
-        || !state.head.has_open_rebuild() && !select_tiny_groups(manifest).is_empty();
+    let is_compaction_due = || {
+        let first_id = state.head.find_first_compactable_id();
+        first_id.is_some_and(|id| !select_tiny_groups(manifest, id).is_empty())
+    };
     !state.head.has_open_transaction(Operation::AutoIndex)
         && (iterate_due_indexes(manifest).next().is_some() || is_compaction_due())
 }
@@ -105,11 +107,11 @@ impl BuildKind for AutoIndex {
             .collect()
     }
 
-    fn plan_compaction(&self, _: &BuildView<'_>) -> Result<Vec<JobPlan>> {
-        if !self.base.auto_index {
+    fn plan_compaction(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
+        let Some(first_id) = view.first_compactable_id.filter(|_| self.base.auto_index) else {
             return Ok(Vec::new());
-        }
-        let groups = select_tiny_groups(&self.base);
+        };
+        let groups = select_tiny_groups(&self.base, first_id);
         Ok(Vec::from_iter(plan_rewrites(&self.base.schema, &groups)))
     }
 

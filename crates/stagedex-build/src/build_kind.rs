@@ -19,6 +19,8 @@ pub(crate) struct BuildView<'a> {
     pub latest: Arc<Manifest>,
     /// For a replacement with `if_greater`, the last version whose writes a complete job has read.
     pub resolved: Option<&'a Arc<Manifest>>,
+    /// See [`stagedex_table::Head::find_first_compactable_id`].
+    pub first_compactable_id: Option<stagedex_core::FragmentId>,
     pub query_samples: &'a QuerySamples,
     pub is_staged: bool,
 }

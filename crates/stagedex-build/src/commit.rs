@@ -52,6 +52,7 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         stale_comparison_count: 0,
         upsert_deletions: UpsertDeletions::default(),
     };
+    commit.driver.forbid_compaction().await?;
     commit.driver.sample_queries().await;
     if let Some(timeout) = commit.driver.kind.get_staged_timeout()? {
         commit.wait_for_publication(announcer, timeout).await?;
@@ -223,13 +224,17 @@ impl PendingCommit<'_> {
         let check_files = || final_files.find_damaged_files(term, &build.scope, change);
         let check_expiry_time = term.environment.now() + CHECK_VALIDITY;
         let loading = async {
-            tokio::select! {
+            let mut preparation = pin!(announcer.prepare_change(change.clone()));
+            let delays_writers = self.rounds.is_reserved(term.environment.now());
+            let result = tokio::select! {
                 biased;
-                result = announcer.prepare_change(change.clone()) => {
-                    Ok(result.map_or_else(Loading::Damaged, |()| Loading::Ready))
+                result = &mut preparation => result,
+                interruption = self.wait_for_interruption() => return interruption,
+                () = self.driver.wait_until_capacity_is_lacking(), if !delays_writers => {
+                    self.driver.allow_compaction(preparation).await?
                 }
-                interruption = self.wait_for_interruption() => interruption,
-            }
+            };
+            Ok(result.map_or_else(Loading::Damaged, |()| Loading::Ready))
         };
         let (damage, loading) = join(check_files(), loading).await;
         let (mut damage, loading) = (damage?, loading?);

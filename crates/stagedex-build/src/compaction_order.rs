@@ -4,16 +4,23 @@
 //! one therefore starts only when no earlier one may compact, and compacts only if none is open. The
 //! commit does not rely on this: it refuses whichever of the two comes second. No build waits for a
 //! staged one, which instead adopts the indexes that are added meanwhile.
+//!
+//! A rebuild may wait for the capacity of the query tier without a limit. It reads no further fragment
+//! meanwhile, and lets `auto_index` compact those.
 
 use std::time::Duration;
 
-use stagedex_table::Operation;
+use stagedex_core::{FragmentId, Result};
+use stagedex_table::{Operation, TableState};
 
 use crate::BuildScope;
+use crate::driver::Driver;
+use crate::retry::retry_until_available;
 use crate::scheduler::BuildKey;
 use crate::term::{OpenBuild, Term};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CAPACITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Waits until the build may plan its first round, and returns whether that may compact.
 pub(crate) async fn wait_for_earlier_builds(
@@ -25,7 +32,7 @@ pub(crate) async fn wait_for_earlier_builds(
     if build.transaction.operation != Operation::Build {
         return term
             .get_table(&build.scope.table)
-            .is_some_and(|state| !state.head.has_open_rebuild());
+            .is_some_and(|state| state.head.find_first_compactable_id().is_some());
     }
     loop {
         let earlier = inspect_earlier_builds(term, &build.scope, key);
@@ -34,6 +41,52 @@ pub(crate) async fn wait_for_earlier_builds(
             return must_compact || earlier.is_empty();
         }
         term.environment.sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Driver<'_> {
+    /// Returns once the build is a rebuild that waits for the capacity of the query tier.
+    pub async fn wait_until_capacity_is_lacking(&self) {
+        let (term, BuildScope { table, transaction }) = (self.term, &self.build.scope);
+        if self.build.transaction.operation != Operation::Build || self.find_staging().is_some() {
+            return std::future::pending().await;
+        }
+        while (term.options.publisher)
+            .describe_capacity_wait(table, *transaction)
+            .is_none()
+        {
+            term.environment.sleep(CAPACITY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Lets `auto_index` compact the fragments that are added while `wait` runs. The future must not be
+    /// cancelled unless the driver stops, since a swap in flight could outlast it.
+    pub async fn allow_compaction<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let first_id = self.create_view().latest.next_fragment_id;
+        self.set_first_unread_id(Some(first_id)).await?;
+        let output = wait.await;
+        self.set_first_unread_id(None).await.map(|()| output)
+    }
+
+    /// Ends what [`Self::allow_compaction`] of an earlier leader has begun.
+    pub async fn forbid_compaction(&self) -> Result<()> {
+        let BuildScope { table, transaction } = &self.build.scope;
+        let state = self.term.get_table(table);
+        if state.is_some_and(|it| it.head.first_unread_ids.contains_key(transaction)) {
+            self.set_first_unread_id(None).await?;
+        }
+        Ok(())
+    }
+
+    /// Afterwards the driver's view has every compaction that preceded the change.
+    async fn set_first_unread_id(&self, id: Option<FragmentId>) -> Result<()> {
+        let (term, BuildScope { table, transaction }) = (self.term, &self.build.scope);
+        let send_request = || term.leader.set_first_unread_id(table, *transaction, id);
+        let changed = retry_until_available(&term.environment, send_request).await?;
+        let poll =
+            |state: &TableState| (state.head.sequence >= changed.head.sequence).then_some(());
+        term.wait_for_table(table, poll).await;
+        Ok(())
     }
 }
 

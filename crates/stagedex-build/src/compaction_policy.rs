@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roaring::MultiOps;
-use stagedex_core::{Fragment, split_by_bytes};
+use stagedex_core::{Fragment, FragmentId, split_by_bytes};
 use stagedex_table::{Manifest, find_size_limit, is_lowest_tier};
 
 use crate::merge_policy::{count_segment_rows, list_dominant_segments};
@@ -75,8 +75,8 @@ pub(crate) fn select_rebuild_groups(
 }
 
 /// Selects only fragments whose segments are all of the lowest tier, which `auto_index` builds again
-/// every few appends anyway.
-pub(crate) fn select_tiny_groups(manifest: &Manifest) -> Vec<SourceGroup> {
+/// every few appends anyway, and whose ids are at least `first_id`.
+pub(crate) fn select_tiny_groups(manifest: &Manifest, first_id: FragmentId) -> Vec<SourceGroup> {
     let layout = manifest.compute_layout();
     let collect_candidates = |(position, index)| {
         let mut ids = layout.collect_uncovered_ids(position);
@@ -96,7 +96,9 @@ pub(crate) fn select_tiny_groups(manifest: &Manifest) -> Vec<SourceGroup> {
         .enumerate()
         .map(collect_candidates)
         .intersection();
-    let fragments = ids.iter().filter_map(|id| manifest.find_fragment(id));
+    let fragments = ids
+        .range(first_id..)
+        .filter_map(|id| manifest.find_fragment(id));
     let sources = Vec::from_iter(
         fragments
             .filter(|it| is_lowest_tier(it.count_live_rows()))

@@ -113,6 +113,9 @@ impl<'a> Driver<'a> {
 
     pub fn create_view(&self) -> BuildView<'_> {
         let state = self.term.get_table(&self.build.scope.table);
+        let first_compactable_id = state
+            .as_ref()
+            .and_then(|it| it.head.find_first_compactable_id());
         // Without a manifest the table is dropped, and the build is about to stop.
         let latest = state.and_then(|state| state.manifest);
         BuildView {
@@ -120,6 +123,7 @@ impl<'a> Driver<'a> {
             fleet: self.term.dispatcher.inspect(Scheduler::summarize_fleet),
             logged: &self.logged,
             resolved: self.resolved.as_ref(),
+            first_compactable_id,
             query_samples: &self.query_samples,
             is_staged: self.find_staging().is_some_and(|it| !it.is_published),
             latest: latest.unwrap_or_else(|| self.base.clone()),

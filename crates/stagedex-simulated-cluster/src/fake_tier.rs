@@ -22,6 +22,8 @@ pub struct TierState {
     pub max_shard_bytes: Option<u64>,
     /// Whether a wait also reads the files, and so finds damage.
     pub verifies_files: bool,
+    /// Whether a rebuild must wait until this is false.
+    pub lacks_capacity: bool,
     /// The current announcement of each publication.
     pub announcements: BTreeMap<(TransactionId, u64), Change>,
     /// When each file was first announced, and when it is loaded.
@@ -69,7 +71,22 @@ impl Publisher for FakeTier {
             .max(1) as u32
     }
 
+    fn describe_capacity_wait(&self, _: &str, transaction: TransactionId) -> Option<String> {
+        let state = self.lock();
+        let mut announcements = state.announcements.iter();
+        let is_waiting = state.lacks_capacity
+            && announcements.any(|(key, change)| key.0 == transaction && is_rebuild(change));
+        is_waiting.then(|| "no room".into())
+    }
+
     fn push_manifest(&self, _: &str, _: VersionRecord, _: ManifestDelta) {}
+}
+
+fn is_rebuild(change: &Change) -> bool {
+    match change {
+        Change::Compact(_, change) => is_rebuild(change),
+        change => matches!(change, Change::Build(_)),
+    }
 }
 
 struct FakePublication {
@@ -110,6 +127,9 @@ impl Publication for FakePublication {
         simulation
             .sleep(delay.min(self.tier.max_publish_wait))
             .await;
+        while self.tier.lock().lacks_capacity && is_rebuild(&change) {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
         if self.tier.lock().verifies_files {
             for segment in change.list_new_segments() {
                 read_segment_rows(&simulation.store(), segment).await?;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Error, ErrorKind, FragmentId, Result};
 use stagedex_storage::WriteOutcome;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -48,6 +48,7 @@ pub(super) enum Command {
     Inspect,
     /// Delays the row changes of all other transactions for a duration.
     Reserve(TransactionId, Duration),
+    SetFirstUnreadId(TransactionId, Option<FragmentId>),
 }
 
 pub(super) struct Reply {
@@ -284,6 +285,10 @@ impl Committer {
                 &Command::Reserve(transaction, duration) => {
                     holder = Some(transaction);
                     decisions.requested_reservation = Some((transaction, duration));
+                    Ok(None)
+                }
+                &Command::SetFirstUnreadId(build, id) => {
+                    batch.head.set_first_unread_id(build, id);
                     Ok(None)
                 }
                 Command::Cleanup(plan) => batch.apply_cleanup(plan).map(|()| None),

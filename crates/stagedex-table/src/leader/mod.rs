@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use stagedex_core::{Error, ErrorKind, Result};
+use stagedex_core::{Error, ErrorKind, FragmentId, Result};
 use stagedex_storage::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -331,6 +331,18 @@ impl Leader {
     ) -> Result<TableState> {
         let handle = self.find_table(table).await?;
         let reply = handle.execute(Command::Reserve(id, duration)).await?;
+        Ok(TableState::from(&reply.snapshot))
+    }
+
+    /// See [`crate::Head::first_unread_ids`]. Returns a state that includes the change.
+    pub async fn set_first_unread_id(
+        &self,
+        table: &str,
+        build: TransactionId,
+        id: Option<FragmentId>,
+    ) -> Result<TableState> {
+        let handle = self.find_table(table).await?;
+        let reply = handle.execute(Command::SetFirstUnreadId(build, id)).await?;
         Ok(TableState::from(&reply.snapshot))
     }
 

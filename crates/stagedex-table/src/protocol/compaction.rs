@@ -5,7 +5,7 @@
 //! | The commit is stale if a source has lost further rows | A deleted row returns |
 //! | The commit counts as a change of rows | An upsert or delete fails, because its fragment is gone |
 //! | No remaining or later segment may cover a source | Its rows count twice in that index's statistics |
-//! | `auto_index` cannot compact while a build is open | The previous rule would refuse that build |
+//! | `auto_index` cannot compact what an open build may read | The previous rule would refuse that build |
 
 use roaring::RoaringBitmap;
 use stagedex_core::{DeletionFile, Error, FragmentId, Result, RowAddress, RowChecksum, Segment};
@@ -139,8 +139,11 @@ impl Head {
         transaction: &Transaction,
         change: &Change,
     ) -> Result<()> {
-        if let (Operation::AutoIndex, Change::Compact(..)) = (transaction.operation, change)
-            && self.has_open_rebuild()
+        if let (Operation::AutoIndex, Change::Compact(compaction, _)) =
+            (transaction.operation, change)
+            && self
+                .find_first_compactable_id()
+                .is_none_or(|first_id| compaction.sources.iter().any(|&(id, _)| id < first_id))
         {
             return Err(Error::conflict(
                 "auto_index cannot compact while a build is open",

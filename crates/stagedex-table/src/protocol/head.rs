@@ -76,6 +76,10 @@ pub struct Head {
     /// The fragments that each version compacted, while an open build of stored rows has an earlier base.
     #[serde(default)]
     pub compacted_fragments: Vec<(VersionId, Vec<FragmentId>)>,
+    /// For an open rebuild that waits, the id from which on it has read no fragment, and reads none
+    /// until it has removed the entry. An older node may drop it, which only stops compactions.
+    #[serde(default)]
+    pub first_unread_ids: BTreeMap<TransactionId, FragmentId>,
     /// Whether [`Self::erase_legacy_causes`] has run. An older node may drop it, which repeats that.
     #[serde(default)]
     pub has_erased_causes: bool,
@@ -342,6 +346,25 @@ impl Head {
         (self.transactions.values()).any(Transaction::rebuilds_stored_rows)
     }
 
+    /// Returns the id from which on `auto_index` may compact fragments, unless an open build may read any.
+    pub fn find_first_compactable_id(&self) -> Option<FragmentId> {
+        let mut rebuilds = self
+            .transactions
+            .values()
+            .filter(|it| it.rebuilds_stored_rows());
+        rebuilds.try_fold(0, |id, it| {
+            Some(id.max(*self.first_unread_ids.get(&it.id)?))
+        })
+    }
+
+    /// Sets or removes the entry of an open build in [`Self::first_unread_ids`].
+    pub fn set_first_unread_id(&mut self, build: TransactionId, id: Option<FragmentId>) {
+        match id.filter(|_| self.transactions.contains_key(&build)) {
+            Some(id) => self.first_unread_ids.insert(build, id),
+            None => self.first_unread_ids.remove(&build),
+        };
+    }
+
     /// Whether `id` is open in neither this head nor any later one.
     pub fn is_closed(&self, id: TransactionId) -> bool {
         id.number < self.next_transaction_number && !self.transactions.contains_key(&id)
@@ -375,20 +398,26 @@ impl Head {
 
     pub(super) fn record_outcome(&mut self, outcome: Outcome) -> Outcome {
         self.transactions.remove(&outcome.transaction.id);
+        self.first_unread_ids.remove(&outcome.transaction.id);
         self.hold_staged_files(&outcome.transaction);
-        let find_oldest_base = |is_selected: fn(&Transaction) -> bool| {
-            let open = self.transactions.values().filter(|it| is_selected(it));
-            open.flat_map(|it| it.base).map(|base| base.id).min()
-        };
-        let build_base = find_oldest_base(|it| it.operation.is_scheduled());
-        // Any other import has segments only of its own fragments.
-        let indexing_base = find_oldest_base(|it| {
-            it.rebuilds_stored_rows() || it.operation == Operation::AutoIndex
-        });
+        let builds = self.transactions.values();
+        let builds = builds.filter(|it| it.operation.is_scheduled());
+        let build_base = builds
+            .clone()
+            .flat_map(|it| it.base)
+            .map(|base| base.id)
+            .min();
         self.dropped_indexes
             .retain(|_, version| build_base.is_some_and(|base| base < *version));
-        self.compacted_fragments
-            .retain(|(version, _)| indexing_base.is_some_and(|base| base < *version));
+        self.compacted_fragments.retain(|(version, source_ids)| {
+            builds.clone().any(|build| {
+                let first_unread_id = self.first_unread_ids.get(&build.id);
+                // Any other import has segments only of its own fragments.
+                (build.rebuilds_stored_rows() || build.operation == Operation::AutoIndex)
+                    && build.base.is_some_and(|base| base.id < *version)
+                    && first_unread_id.is_none_or(|first| source_ids.iter().any(|id| id < first))
+            })
+        });
         self.recent_outcomes.push(outcome.clone());
         outcome
     }

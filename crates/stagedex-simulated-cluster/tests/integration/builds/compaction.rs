@@ -303,6 +303,50 @@ fn preview_of_a_compaction_has_the_files_and_shards_of_its_commit() {
 }
 
 #[test]
+fn auto_index_bounds_tiny_fragments_while_a_rebuild_waits_for_the_tier() {
+    let shape = Shape {
+        row_count: 10,
+        ..AUTO_INDEXED
+    };
+    for failover_index in [None, Some(40), Some(79)] {
+        run_scenario(shape, async |cluster| {
+            cluster.time_build().await;
+            cluster.tier.lock().lacks_capacity = true;
+            let build_id = cluster.submit_default_build().await;
+            cluster.sleep(PAUSE).await;
+            for index in 0..80 {
+                cluster.append_fragment(1).await;
+                cluster.sleep(Duration::from_secs(1)).await;
+                // A new leader first indexes the appended fragments, which then stay.
+                assert!(cluster.verify_latest().await.fragments.len() <= 32);
+                assert!(
+                    cluster
+                        .get_head(TABLE)
+                        .unwrap()
+                        .compacted_fragments
+                        .is_empty()
+                );
+                if Some(index) == failover_index {
+                    cluster.wait_for_leader().await.node.kill();
+                }
+            }
+            let appends = async {
+                for _ in 0..20 {
+                    cluster.append_fragment(1).await;
+                }
+            };
+            cluster.tier.lock().lacks_capacity = false;
+            futures::join!(appends, cluster.expect_commit(&build_id));
+            cluster.sleep(PAUSE).await;
+            let manifest = cluster.verify_latest().await;
+            assert!(is_fully_covered(&manifest) && manifest.count_live_rows() == 110);
+            assert_eq!(manifest.indexes[0].build_id.to_string(), build_id);
+            assert!(cluster.get_head(TABLE).unwrap().first_unread_ids.is_empty());
+        });
+    }
+}
+
+#[test]
 fn auto_index_bounds_tiny_fragments() {
     run_scenario(
         Shape {
