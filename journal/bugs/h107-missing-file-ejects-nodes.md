@@ -24,6 +24,18 @@ Found by an independent test by a model.
 
 **Left.** A table that is first queried after an oversized one gets one owner, not two. An oversized table keeps a shard that a node has loaded whole.
 
+## An isolated node took the assignment
+
+Found by an independent test by a model.
+
+**Symptom.** After two starts of a node that reached only the store, the healthy nodes unloaded two of three queried tables for good.
+
+**Cause.** Each process skips the wait for the lease once. The isolated writer saw no queries, and gave no owner to what it could not hold. The others adopted that.
+
+**Fix.** A node does not adopt an assignment that omits it and whose writer it cannot reach. It takes the lease back if it reaches more nodes than that assignment lists, and continues from its own. The script then kept all three tables loaded (one run).
+
+**Test.** `isolated_node_does_not_make_the_others_unload_a_queried_table` (tier). Its first version cut each new node off only after it had joined the full tier. No query failed there, but about 1,000 tasks of 6,760 queries read the store. That other case was not examined.
+
 ## What remains of H107
 
-The cases of the isolated node and of the endpoint's outage are open.
+While one endpoint is down, the loads of new owners fail, they count as partly loaded, and the old owners unload. A node's status would have to tell a failed load from a lack of room, since an old owner must not wait for the latter. `old_owners_keep_their_shards_while_the_loads_of_new_owners_fail` (tier) is expected to fail.

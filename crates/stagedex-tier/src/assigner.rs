@@ -190,10 +190,9 @@ impl Assigner {
         // Such a node is probably the one that is cut off, so the others get the first chance.
         let is_in_minority = nodes.contains(&own_key) && 2 * available_count < nodes.len();
         let unchanged_duration = self.read_time.unwrap_or(now) - self.change_time;
-        // Such a writer is cut off from more nodes than it reaches, and sees none of their queries.
         let outnumbers_writer = || {
             let members = collect_members(node).into_values();
-            !self.record.nodes.contains(&own_key)
+            self.is_record_foreign(node)
                 && members.filter(|it| it.is_available).count() > self.record.nodes.len()
         };
         let may_write = match self.record.writer {
@@ -203,7 +202,7 @@ impl Assigner {
                 writer == own_key
                     || unchanged_duration >= lease_timeout
                     || !(self.has_held_lease || node.peers.may_be_running(writer))
-                    || (!node.peers.may_be_running(writer) && outnumbers_writer())
+                    || outnumbers_writer()
             }
         };
         if node.get_status().is_leaving {
@@ -246,8 +245,19 @@ impl Assigner {
             assignment
         });
         (self.version, self.read_time) = (version, Some(now));
-        node.adopt_assignment(self.record.clone());
+        if !self.is_record_foreign(node) {
+            node.adopt_assignment(self.record.clone());
+        }
         Ok(())
+    }
+
+    /// Whether the writer and this node cannot reach each other. The record then ignores the node's
+    /// shards and queries, so the node keeps the assignment that it had.
+    fn is_record_foreign<B: Backend>(&self, node: &Node<B>) -> bool {
+        let (own_key, writer) = (node.own_peer.key, self.record.writer);
+        writer.is_some_and(|it| !node.peers.may_be_running(it))
+            && !self.record.nodes.contains(&own_key)
+            && node.get_assignment().nodes.contains(&own_key)
     }
 
     async fn write_record<B: Backend>(
@@ -312,7 +322,13 @@ impl Assigner {
             self.size_time = now;
         }
         let members = collect_members(node);
-        let mut tables = list_tables(&self.record, &view, is_size_due);
+        let is_foreign = self.is_record_foreign(node);
+        let previous = if is_foreign {
+            &view.assignment
+        } else {
+            &self.record
+        };
+        let mut tables = list_tables(previous, &view, is_size_due);
         place_shards(&mut tables, &members);
         Ok(Some(Assignment {
             epoch: self.record.epoch,

@@ -311,13 +311,14 @@ fn isolated_node_does_not_make_the_others_unload_a_queried_table() {
             cluster.simulation.sleep(60 * SECOND),
         )
         .await;
+        let report = run_traffic(cluster, &tables, is_entry, async {}).await;
+        report.assert_undisturbed(SECOND);
         let restart_isolated_node = async {
             for index in 0..4 {
                 if index > 0 {
                     cluster.kill_node(6);
                 }
-                cluster.start_node(6).await;
-                cluster.get_node(6).node.set_nodes_reachable(false);
+                cluster.start_isolated_node(6).await;
                 cluster.simulation.sleep(30 * SECOND).await;
             }
         };

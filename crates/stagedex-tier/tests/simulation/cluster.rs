@@ -154,8 +154,18 @@ impl Cluster {
     }
 
     pub async fn start_node_with_memory(&self, index: usize, memory_bytes: u64) {
+        self.join_node(index, memory_bytes, true).await;
+    }
+
+    /// Starts a node that reaches only the store.
+    pub async fn start_isolated_node(&self, index: usize) {
+        self.join_node(index, NODE_MEMORY_BYTES, false).await;
+    }
+
+    async fn join_node(&self, index: usize, memory_bytes: u64, reaches_nodes: bool) {
         let url = format!("query-{index}");
         let node = self.simulation.add_node(&url);
+        node.set_nodes_reachable(reaches_nodes);
         let store = node.store();
         let backend = FakeBackend::new(store.clone(), self.cold_task_count.clone());
         let options = TierOptions {
