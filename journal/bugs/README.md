@@ -265,7 +265,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H100 | One write makes its whole group commit alone | Fixed | [1](h100-one-write-stalls-its-group.md) |
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
-| H103 | One kind of query fails the others | Open | |
+| H103 | One kind of query fails the others | Fixed | [1](h103-waiting-queries-hold-slots.md) |
 | H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Fixed | [1](h105-writes-starve.md) |
 | H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
@@ -285,11 +285,11 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H120 | A 400 of the token service fails builds and queries | Fixed | [1](h120-token-service-error.md) |
 | H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
 | H122 | The file store refuses writes after one I/O error | Fixed | [1](h122-file-store-after-an-io-error.md) |
-| H123 | An unreadable cache file stops a node's start | Open | [1](h123-unreadable-cache-file.md) |
+| H123 | An unreadable cache file stops a node's start | Fixed | [1](h123-unreadable-cache-file.md) |
 | H124 | The head grows while an append is staged | Fixed | [1](h124-head-grows-while-staged.md) |
 | H125 | A rolling restart of many workers fails a build | Fixed | [1](h125-rolling-restart-fails-a-build.md) |
 | H126 | Full nodes exchange their only replicas | Fixed | [1](h126-full-nodes-swap-replicas.md) |
-| H127 | A slow cache disk of an only owner refuses queries | Open | [1](h126-full-nodes-swap-replicas.md#h127) |
+| H127 | A slow cache disk of an only owner refuses queries | Fixed | [1](h127-slow-cache-disk.md) |
 | H128 | A commit waits for late and repeated filter codes | Fixed | [1](h128-filter-codes-after-the-last-task.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |

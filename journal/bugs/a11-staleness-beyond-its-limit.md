@@ -46,3 +46,15 @@ Once T is older than the limit, it must wait for a read, or risk an answer that 
 | After a pause | Nothing: a stopped process cannot poll. |
 | The first query of an idle table | Polling every table for ever, and loading its manifest. [One listing](../head-watcher.md#many-tables) could do that, but an idle node would pay for 350,000 listings a day. |
 | A node without pushes | A head that holds the latest change. Every poll of a changed head, and every swap, would then carry it. |
+
+### A paused node cannot both stay fresh and never wait
+
+Take two runs that are equal until the node stops at time T, with the version v. In the first, nothing commits. In the second, v + 1 is acknowledged just after T. In both, the node resumes at T + P, where P exceeds the limit, and a query is the first message that it handles. A push may be queued behind that query, or lost, and the writer cannot wait for a stopped node without end.
+
+The node's memory, its clock and its input are then the same in both runs, so it acts the same. If it answers without a further message, it returns v, which in the second run is P old. So it must wait for one message from the store, or from a process that has read the store since. Only writers that wait for every node's acknowledgement, or until its lease has ended, could change that, and a lease that has ended again makes the node wait.
+
+### The other two cases were not changed
+
+An idle table is the same argument with a chosen pause: its node must learn every second that nothing has changed. That contradicts the rule that an idle table causes no work, and costs 350,000 listings a day for each node.
+
+A node without pushes could ask the leader or a peer for the manifest instead of the store. That would remove its wait unless it reaches neither, and was not built.

@@ -13,7 +13,3 @@ Found by the run with 2 billion rows, on 88 full nodes with one replica.
 **What remains.** A further shard whose searches fit still displaces the columns of the served one.
 
 **Tests.** `full_nodes_keep_their_only_replicas_through_the_outage_of_one` and `further_shard_displaces_no_part_of_a_served_one` (tier).
-
-## H127
-
-This is open. In the same run, one cache disk served 130 to 400 of the 900 reads a second that were needed. Its node stayed `healthy`, and refused 30 to 80% of all queries. The cache would have to read the store while the disk's queue is long, but not during an outage of the store. That was not built.

@@ -35,7 +35,7 @@ LONG_TIMEOUT = {"timeout_ms": 600_000}
 CACHED_TIMEOUT = {"timeout_ms": 25_000}
 
 
-def test_only_owner_answers_from_memory_and_the_store_while_its_cache_disk_hangs(testbed):
+def test_only_owner_answers_from_the_store_while_its_cache_disk_hangs(testbed):
     library_path, flag_path = testbed.directory / "hanging_disk.so", testbed.directory / "hang"
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
     subprocess.run(command, input=HANGING_READ_SOURCE, text=True, check=True)

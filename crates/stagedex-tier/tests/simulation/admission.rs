@@ -240,7 +240,7 @@ fn tables_share_the_time_that_their_jobs_have_used() {
     };
     let run_jobs = async |table: &str, duration: Duration| {
         let (table, mut used_time) = (table.into(), Duration::ZERO);
-        let run = async |_permit| Ok(environment.sleep(duration).await);
+        let run = async |_permit| environment.sleep(duration).map(Ok).await;
         while environment.now() < 10 * SECOND {
             let job = admission.run_job(&table, cost, Duration::MAX, || true, run);
             job.await.unwrap();
