@@ -62,6 +62,9 @@ impl<'a> Driver<'a> {
         } else {
             step_down_if_fenced(term, log.replay_and_fence().await).await?
         };
+        if build.transaction.operation == Operation::Import {
+            log.check_import_plan()?;
+        }
         let is_auto_index = build.transaction.operation == Operation::AutoIndex;
         let names = kind
             .list_index_names()

@@ -21,6 +21,10 @@ use crate::{AttemptCounters, BuildScope, LogEntry, LoggedBuild};
 /// The upper limit on concurrent reads while a log is replayed.
 const MAX_READ_AHEAD: u64 = 256;
 
+/// Rises with each release that changes the parameters or outputs of an import's tasks. They are
+/// encoded by position, so those of another release could be misread.
+const IMPORT_PLAN_VERSION: u32 = 1;
+
 /// One group commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRecord {
@@ -35,6 +39,9 @@ pub struct LogRecord {
     /// record 0, and in the records of earlier releases.
     #[serde(default)]
     pub previous_epoch: Option<u64>,
+    /// The writer's [`IMPORT_PLAN_VERSION`]. It is 0 in the records of 0.5.0 and earlier.
+    #[serde(default)]
+    pub import_plan_version: u32,
 }
 
 impl LogRecord {
@@ -60,6 +67,8 @@ pub(crate) struct BuildLog {
     last_epoch: Option<u64>,
     /// The Unix time of the last replayed record that has entries.
     pub progress_time: Option<Duration>,
+    /// Whether a replayed record has entries of another [`IMPORT_PLAN_VERSION`].
+    has_foreign_entries: bool,
 }
 
 impl BuildLog {
@@ -73,6 +82,17 @@ impl BuildLog {
             next_record_number: 0,
             last_epoch: None,
             progress_time: None,
+            has_foreign_entries: false,
+        }
+    }
+
+    /// Fails unless this release can continue an import from the replayed entries.
+    pub fn check_import_plan(&self) -> Result<()> {
+        match self.has_foreign_entries {
+            true => Err(Error::invalid_input(
+                "another release planned this import; repeat it with `stagedex build retry`",
+            )),
+            false => Ok(()),
         }
     }
 
@@ -95,6 +115,7 @@ impl BuildLog {
                 if !record.entries.is_empty() {
                     let now = self.store.environment().get_unix_time();
                     self.progress_time = record.write_time.or(Some(now));
+                    self.has_foreign_entries |= record.import_plan_version != IMPORT_PLAN_VERSION;
                 }
                 for entry in record.entries {
                     logged.apply_entry(entry);
@@ -130,6 +151,7 @@ impl BuildLog {
             counters,
             write_time: Some(self.store.environment().get_unix_time()),
             previous_epoch: self.last_epoch,
+            import_plan_version: IMPORT_PLAN_VERSION,
         };
         let environment = self.store.environment();
         let epoch = retry_until_available(environment, || self.create_record(&record)).await?;
@@ -193,6 +215,41 @@ impl BuildLog {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn import_continues_only_from_the_entries_of_this_release() {
+        #[derive(Serialize)]
+        struct EarlierRecord {
+            epoch: u64,
+            entries: Vec<LogEntry>,
+            counters: AttemptCounters,
+        }
+        let scope = BuildScope {
+            table: "products".into(),
+            transaction: TransactionId {
+                number: 1,
+                request_id: 1,
+            },
+        };
+        for is_earlier in [false, true] {
+            let store = Store::new_in_memory();
+            let mut log = BuildLog::new(store.clone(), &scope, 1);
+            let (entries, counters) = (vec![LogEntry::Seal], AttemptCounters::default());
+            if is_earlier {
+                let record = EarlierRecord {
+                    epoch: 1,
+                    entries,
+                    counters,
+                };
+                store.put_record(&log.get_path(0), &record).await.unwrap();
+            } else {
+                log.append_entries(entries, counters).await.unwrap();
+            }
+            let mut successor = BuildLog::new(store, &scope, 2);
+            successor.replay_and_fence().await.unwrap();
+            assert_eq!(successor.check_import_plan().is_err(), is_earlier);
+        }
+    }
+
     #[test]
     fn only_a_fence_of_an_earlier_release_can_raise_the_epoch() {
         for (entries, expected) in [
@@ -205,6 +262,7 @@ mod tests {
                 counters: AttemptCounters::default(),
                 write_time: None,
                 previous_epoch: None,
+                import_plan_version: 0,
             };
             assert_eq!(
                 [1, 2, 3].map(|epoch| record.can_follow_epoch(epoch)),
