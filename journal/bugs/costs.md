@@ -27,6 +27,16 @@ Two later comparisons ran on machines without AVX-512. No query failed, and reca
 
 b4a587eb has [the faster vector search](../vector-search-instructions.md). Its commits lie within 0.5.0's range, and follow the speed of the host, which the workers' CPU time shows. At equal workers' CPU time a query costs about the same again. **The p99 is worse in five of these six pairs,** and the targets of 15 s and 50 ms are missed. The machine is saturated, so the cost of a query stands in the way.
 
+Further comparisons, all without AVX-512 and without a failed query:
+
+| Figure | 0.5.0 | c5e11b64 | 24fbec46 | ac7a88a8 |
+| --- | --- | --- | --- | --- |
+| Commit, s | 46.7, 36.2, 31.4 | 35.8, 34.8, 30.5 | 30.7, 30.0, 24.7 | 27.7, 28.0, 27.1 |
+| p99, ms | 68, 40, 56 | 314, 57, 65 | 30, 43, 82 | 32, 72, 28 |
+| CPU for each query, ms | 4.28, 4.02, 3.85 | 4.10, 4.07, 3.83 | 3.76, 3.82, 3.53 | 3.71, 3.69, 3.65 |
+
+24fbec46 has the Rust of c5e11b64, so the p99 of one program spans 30 to 314 ms between hosts. ac7a88a8 adds the fixes of H100, H104, H105, H109, H110 and L118.
+
 ## 0.4.0
 
 Release 0.3.0 (1f884f6) and 8d0a136 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.
