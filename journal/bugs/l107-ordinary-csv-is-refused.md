@@ -37,7 +37,7 @@ For `""` in a column without other values:
 
 Fragments and scalar indexes already read `""` as null after a widening to timestamps. `has_only_empty_fields` extends that to every type. An empty string of JSON or Arrow clears it, so that one is still never lost to numbers.
 
-A column of dates stays a `string`, so the `""` of an earlier file, or of JSON, remains in it. Such a column now orders no empty string before a date. A `replace` ends in `conflict` if a delete with such a comparison preceded the column's first other text.
+A column of dates stays a `string`, so the `""` of an earlier file, or of JSON, remains in it. Such a column now orders no empty string before a date. At first the negation of that comparison omitted it too, although it is not null; an independent test found that, and that the DuckDB example read `""` as null only among times. A `replace` ends in `conflict` if a delete with such a comparison preceded the column's first other text.
 
 ## What is impossible
 

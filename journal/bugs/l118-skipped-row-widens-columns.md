@@ -46,4 +46,4 @@ A `replace` with `if_greater` needs nothing: its result is that of the whole sou
 
 **Cost.** An import that keeps the schema, or discards no row, runs no further task. Otherwise it reads the columns that can widen once more. Only one that had the bug writes and indexes its rows twice.
 
-**What remains.** A discarded row of an import can still give a column of nulls a list type. The first lists of a part could otherwise choose another type than those of its object. No stored value changes.
+**Regressions of that fix.** An independent test by a model found that fewer rows can imply another type, not just a narrower one. `NaN` without the superseded `1.5` became text, and the parts of an import disagreed on a type, which failed it. `Input::narrow_schema` now takes a column's selected type only if that can widen to the type of all rows, and decodes the applied rows with it. Otherwise the column has the type of all rows. `test_superseded_row_still_shows_that_a_field_is_a_float` and `test_parts_of_an_import_may_disagree_on_a_type` show it. Such a write, and such a part, is decoded once more.

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use roaring::RoaringTreemap;
-use stagedex_core::{FragmentId, Result, RowAddress, Schema};
+use stagedex_core::{ErrorKind, FragmentId, Result, RowAddress, Schema};
 use stagedex_rows::Input;
 use stagedex_table::{Manifest, Operation};
 
@@ -127,7 +127,7 @@ impl WriteTransaction<'_> {
             _key_budget: key_budget,
         };
         let (mut keys, applied_rows) = self.search_applied_rows(keys, manifest, 0).await?;
-        let (keys, excluded_rows) = run_blocking(move || {
+        let (keys, excluded_rows, parts) = run_blocking(move || {
             keys.remove_rows(&applied_rows);
             let mut excluded_rows = RoaringTreemap::new();
             excluded_rows.insert_range(0..row_count);
@@ -136,14 +136,21 @@ impl WriteTransaction<'_> {
                     excluded_rows.remove(parts[index as usize].first_row() + u64::from(offset));
                 }
             }
-            Ok((keys, excluded_rows))
+            Ok((keys, excluded_rows, parts))
         })
         .await?;
         if excluded_rows.is_empty() {
             return Ok((all_rows, None));
         }
         let input = all_rows.input.without_rows(excluded_rows);
-        let schema = self.adapt_schema(table_schema.clone(), &input).await?;
+        let selected = match self.adapt_schema(table_schema.clone(), &input).await {
+            // All rows together are valid.
+            Err(error) if error.kind == ErrorKind::InvalidInput => return Ok((all_rows, None)),
+            result => result?,
+        };
+        let widened = all_rows.schema.clone();
+        let narrow = move |input: &Input| input.narrow_schema(&parts, &selected, &widened);
+        let schema = Arc::new(self.inspect_input(&input, narrow).await?);
         if schema == all_rows.schema {
             return Ok((all_rows, None));
         }

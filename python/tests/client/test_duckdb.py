@@ -49,6 +49,14 @@ def test_duckdb_reads_the_values_of_a_widened_column(read_version, table, values
     assert_column_equals_query(read_version, table, "value")
 
 
+@pytest.mark.parametrize("field", ["5", "true", "text"])
+def test_duckdb_reads_an_empty_field_of_csv(read_version, cluster, table, tmp_path, field):
+    for key, text in enumerate(['""', field]):
+        (tmp_path / "rows.csv").write_text(f"id,value\n{key},{text}\n")
+        cluster.run_command("append", table.name, tmp_path / "rows.csv")
+    assert_column_equals_query(read_version, table, "value")
+
+
 def test_duckdb_reads_a_timestamp_in_seconds(read_version, table):
     table.add(pa.table({"id": [1], "sold": pa.array([TIME], pa.timestamp("s"))}))
     assert_column_equals_query(read_version, table, "sold")

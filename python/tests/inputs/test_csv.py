@@ -463,8 +463,9 @@ def test_quoted_empty_field_among_dates_is_null_and_precedes_no_date(table, writ
     write_csv('id,value\n1,""\n')
     write_csv('id,value\n2,2024-01-31\n3,""\n')
     assert [row["value"] for row in read_rows(table)] == ["", "2024-01-31", None]
-    conditions = ["value < '2024-02-01'", "NOT value >= '2024-02-01'", "value = ''"]
-    assert list(map(table.count_rows, conditions)) == [1, 1, 1]
+    for test in ["< '2024-02-01'", ">= '2024-01-01'", "BETWEEN '2024-01-01' AND '2024-02-01'"]:
+        for condition, expected in [(f"value {test}", [2]), (f"NOT value {test}", [1])]:
+            assert [row["id"] for row in table.search().where(condition).to_list()] == expected
 
 
 @pytest.mark.parametrize("has_empty_field", [False, True])

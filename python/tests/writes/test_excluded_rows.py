@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import random
 import threading
 
 import pyarrow as pa
@@ -208,3 +209,37 @@ def test_import_follows_a_write_during_its_rewrite(testbed, change, expected_pri
     assert [row["price"] for row in read_rows(table)] == expected_prices
     assert table.count_rows("price = 9") == sum(float(price) == 9 for price in expected_prices)
     assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize(("stored_price", "field"), [(None, "NaN"), (2, "NaN"), (2, "1e3")])
+def test_superseded_row_still_shows_that_a_field_is_a_float(
+    cluster, table, tmp_path, stored_price, field
+):
+    table.add([{"id": 1, "price": stored_price, "stock": 3}])
+    (path := tmp_path / "rows.csv").write_text(f"id,price,stock\n5,1.5,0.5\n5,{field},4\n")
+    cluster.run_command("upsert", table.name, path)
+    rows = table.search().select("price", "stock").consistency("strong").to_list()
+    assert format_rows(rows[1:]) == format_rows([{"id": 5, "price": float(field), "stock": 4}])
+
+
+@pytest.mark.parametrize(
+    ("stored", "first", "later", "expected"),
+    [
+        (None, 1.5, 2, "2.0"),
+        (2, 2.0, -0.0, "-0.0"),
+        ("2024-01-01", "text", "2024-01-02T03:00:00", "'2024-01-02T03:00:00'"),
+    ],
+)
+def test_parts_of_an_import_may_disagree_on_a_type(testbed, node, stored, first, later, expected):
+    table = node.create_table([{"id": -1, "value": stored, "body": "a"}])
+    repeated = [{"id": 0, "value": 1.5 if stored == 2 else first}, {"id": 0, "value": first}]
+    # Objects of over 32 MiB together have a task each.
+    padded = [row | {"body": ""} for row in repeated]
+    generator = random.Random(0)
+    padded += [
+        {"id": key, "value": first, "body": generator.randbytes(1 << 18).hex()}
+        for key in range(1, 81)
+    ]
+    write_objects(testbed, padded, [{"id": 98, "value": later, "body": ""}])
+    table.import_parquet(IMPORT_PREFIX, mode="upsert").wait()
+    assert repr(table.search().where("id = 98").select("value").to_list()[0]["value"]) == expected

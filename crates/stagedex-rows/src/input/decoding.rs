@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use arrow_array::RecordBatch;
-use stagedex_core::{ColumnType, Error, Result, Schema};
+use stagedex_core::{ColumnType, Error, ErrorKind, Result, Schema};
 
 use super::batches::{InputPart, exclude_rows};
 use super::descriptor::Input;
@@ -43,6 +43,45 @@ impl Input {
         }
         let input = self.with_table_columns(list_names(table_schema));
         self.guard_decoder(|| input.widen_schema(table_schema.clone()))
+    }
+
+    /// Returns the schema for `parts` of this input, which lacks some rows. The others require `selected`,
+    /// and all require `widened`. A column keeps its type in `widened` unless the selected one holds the
+    /// rows and can widen to it: without the number of an excluded row, `NaN` would be text.
+    pub fn narrow_schema(
+        &self,
+        parts: &[InputPart],
+        selected: &Schema,
+        widened: &Schema,
+    ) -> Result<Schema> {
+        let holds_rows = |schema: &Schema| {
+            let read_part = |part| {
+                self.read_partial_rows(part, schema)?
+                    .try_for_each(|it| it.map(drop))
+            };
+            match parts.iter().try_for_each(read_part) {
+                Err(error) if error.kind == ErrorKind::InvalidInput => Ok(false),
+                result => result.map(|()| true),
+            }
+        };
+        let mut narrowed = widened.clone();
+        for (column, selected) in narrowed.columns.iter_mut().zip(&selected.columns) {
+            let merged = selected.merge_column(column);
+            if merged.is_some_and(|it| it.column_type == column.column_type) {
+                *column = selected.clone();
+            }
+        }
+        if narrowed == *widened || holds_rows(&narrowed)? {
+            return Ok(narrowed);
+        }
+        let mut schema = widened.clone();
+        for (index, column) in narrowed.columns.into_iter().enumerate() {
+            let wide = std::mem::replace(&mut schema.columns[index], column);
+            if schema.columns[index].column_type != wide.column_type && !holds_rows(&schema)? {
+                schema.columns[index] = wide;
+            }
+        }
+        Ok(schema)
     }
 
     /// Returns those of `names` that this input has as a column, even of nulls, or as a partition.

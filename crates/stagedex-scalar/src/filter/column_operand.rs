@@ -109,13 +109,19 @@ impl ColumnOperand {
         )
     }
 
-    /// True if the column's value compares to `literal` as one of `orderings`.
-    pub fn compare_to(&self, literal: &Literal, orderings: &[Ordering]) -> Result<Predicate> {
+    /// True if the column's value compares to `literal` as one of `orderings`, which `is_negated`
+    /// says are the complement of those of the filter's operator.
+    pub fn compare_to(
+        &self,
+        literal: &Literal,
+        orderings: &[Ordering],
+        is_negated: bool,
+    ) -> Result<Predicate> {
         if *literal == Literal::Null {
             return Ok(FALSE);
         }
         let [less, equal, greater] = [Less, Equal, Greater].map(|o| orderings.contains(&o));
-        // The empty string is less than every date, but stands for none.
+        // The empty string is neither before nor after a date.
         let is_date_order =
             less != greater && self.is_date_text && literal.find_date_text_range().is_some();
         self.create_predicate(std::slice::from_ref(literal), |mut ranges| {
@@ -126,7 +132,7 @@ impl ColumnOperand {
                 (false, false) => ValueSet::from_end(start).complement_if(greater),
             };
             if is_date_order {
-                remove_empty_text(values)
+                remove_empty_text(values.complement_if(is_negated)).complement_if(is_negated)
             } else {
                 values
             }

@@ -49,7 +49,7 @@ impl Converter<'_> {
                 Ok(combine(is_conjunction, operands.collect::<Result<_>>()?))
             }
             Expr::BinaryOp { left, op, right } => {
-                self.convert_comparison(left, get_orderings(op, is_negated)?, right)
+                self.convert_comparison(left, get_orderings(op, is_negated)?, right, is_negated)
             }
             Expr::Between {
                 expr,
@@ -60,7 +60,12 @@ impl Converter<'_> {
                 let is_negated = is_negated != *negated;
                 let bounds = [(BinaryOperator::GtEq, low), (BinaryOperator::LtEq, high)];
                 let operands = bounds.iter().map(|(operator, bound)| {
-                    self.convert_comparison(expr, get_orderings(operator, is_negated)?, bound)
+                    self.convert_comparison(
+                        expr,
+                        get_orderings(operator, is_negated)?,
+                        bound,
+                        is_negated,
+                    )
                 });
                 Ok(combine(!is_negated, operands.collect::<Result<_>>()?))
             }
@@ -101,7 +106,7 @@ impl Converter<'_> {
             Expr::Function(function) => self.convert_function(function, is_negated),
             Expr::Identifier(_) => {
                 let column = self.resolve_column(expression)?;
-                column.compare_to(&Literal::Boolean(!is_negated), &[Equal])
+                column.compare_to(&Literal::Boolean(!is_negated), &[Equal], false)
             }
             _ => match Literal::from_expression(expression) {
                 Ok(Literal::Boolean(value)) => Ok(combine(value != is_negated, Vec::new())),
@@ -113,11 +118,13 @@ impl Converter<'_> {
         }
     }
 
+    /// `orderings` are already negated if `is_negated`.
     fn convert_comparison(
         &mut self,
         left: &Expr,
         orderings: Vec<Ordering>,
         right: &Expr,
+        is_negated: bool,
     ) -> Result<Predicate> {
         match (get_column_name(left), get_column_name(right)) {
             (Some(_), Some(_)) => {
@@ -142,11 +149,11 @@ impl Converter<'_> {
             }
             (Some(_), None) => {
                 let column = self.resolve_column(left)?;
-                column.compare_to(&Literal::from_expression(right)?, &orderings)
+                column.compare_to(&Literal::from_expression(right)?, &orderings, is_negated)
             }
             (None, Some(_)) => {
                 let reversed = orderings.into_iter().map(Ordering::reverse).collect();
-                self.convert_comparison(right, reversed, left)
+                self.convert_comparison(right, reversed, left, is_negated)
             }
             (None, None) => compare_literals(left, &orderings, right),
         }
@@ -224,7 +231,7 @@ impl Converter<'_> {
     ) -> Result<Predicate> {
         let column = self.resolve_column(operand)?;
         let mut operands =
-            vec![column.compare_to(&Literal::Boolean(value != is_negated), &[Equal])?];
+            vec![column.compare_to(&Literal::Boolean(value != is_negated), &[Equal], false)?];
         operands.extend(is_negated.then_some(Predicate::Column(column.index, Test::IsNull)));
         Ok(combine(false, operands))
     }

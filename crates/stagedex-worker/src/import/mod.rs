@@ -79,7 +79,7 @@ enum ImportTask {
     },
     /// Outputs nothing.
     Recheck(Vec<SourceObject>),
-    /// Outputs the [`Schema`] that the parts of an `Import` require without `excluded_rows`.
+    /// Outputs each distinct [`Schema`] that a part of an `Import` requires without `excluded_rows`.
     Select {
         parts: Vec<(SourceFile, InputPart)>,
         excluded_rows: ExcludedRows,

@@ -6,9 +6,7 @@ use serde::de::DeserializeOwned;
 use stagedex_build::{
     ImportMode, ImportPlanner, ImportRequest, REWRITE_STAGE, RoundOutputs, RowSet, SELECTION_STAGE,
 };
-use stagedex_core::{
-    Column, ColumnType, Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec,
-};
+use stagedex_core::{Result, Schema, Stage, TaskAssignment, TaskGraph, TaskSpec, codec};
 use stagedex_rows::{FieldPath, InputPart, PartitionTypes};
 use stagedex_storage::SourceUrl;
 use stagedex_table::NewRows;
@@ -137,10 +135,15 @@ impl ImportPlanner for ParquetImportPlanner {
         let source = decode_source(rounds)?;
         let inspections: Vec<Inspection> = decode_outputs(rounds, INSPECT_ROUND)?;
         let widened = choose_schema(table_schema, &source, &inspections)?;
-        let schema = select_schema(table_schema, &widened, rounds)?;
-        if schema == widened {
+        let selected = select_schema(table_schema, &widened, rounds)?;
+        if selected == widened {
             return Ok(None);
         }
+        let schema = if rounds.len() == SELECTION_ROUND {
+            widened
+        } else {
+            selected
+        };
         let (written, mut next_id) = (decode_outputs::<WrittenRows>(rounds, IMPORT_ROUND)?, 0);
         let groups = group_parts(&source.files, inspections).into_iter();
         let tasks = Vec::from_iter(groups.zip(written).map(|(parts, written)| {
@@ -322,29 +325,22 @@ fn choose_schema(
     Ok(schema)
 }
 
-/// Returns `table_schema`, widened as the rows of the selection among `rounds` require, if there is one.
-/// `widened` holds all rows.
+/// Returns `table_schema`, widened as the selection among `rounds` requires. A column on which its parts
+/// disagree has its type in `widened`, which holds all rows.
 fn select_schema(
     table_schema: &Schema,
     widened: &Schema,
     rounds: &[RoundOutputs],
 ) -> Result<Schema> {
+    let selected = decode_outputs::<Vec<Schema>>(rounds, SELECTION_ROUND)?.concat();
     let mut schema = table_schema.clone();
-    // The first lists of each part could choose another type than those of its object. Neither changes
-    // a stored value.
-    let has_lists = |column: &Column| match &column.column_type {
-        ColumnType::Arrow(name) => name.contains("List("),
-        other => matches!(other, ColumnType::Vector { .. }),
-    };
-    for (column, widened) in schema.columns.iter_mut().zip(&widened.columns) {
-        if column.is_untyped() && has_lists(widened) {
-            *column = widened.clone();
-        }
+    for (index, column) in schema.columns.iter_mut().enumerate() {
+        let merged = (selected.iter()).try_fold(column.clone(), |merged, it| {
+            merged.merge_column(&it.columns[index])
+        });
+        *column = merged.unwrap_or_else(|| widened.columns[index].clone());
     }
-    let selected: Vec<Schema> = decode_outputs(rounds, SELECTION_ROUND)?;
-    selected
-        .iter()
-        .try_fold(schema, |merged, it| merged.merge_types(it))
+    Ok(schema)
 }
 
 fn compute_extra_buffer_bytes(parts: &[(SourceFile, InputPart)], task_memory_bytes: u64) -> u64 {

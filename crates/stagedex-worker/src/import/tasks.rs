@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stagedex_build::Lease;
-use stagedex_core::{Column, Error, Result, Schema, TaskOutput, codec};
+use stagedex_core::{Column, Error, ErrorKind, Result, Schema, TaskOutput, codec};
 use stagedex_lakehouse::{TableLayout, TableStore, create_view};
 use stagedex_rows::{
     Input, InputPart, PartialRows, check_stored_dates, list_unchecked_date_columns,
@@ -77,7 +77,7 @@ pub(crate) fn run_import_task(
         ImportTask::Select {
             parts,
             excluded_rows,
-        } => codec::encode(&attempt.select_schema(&parts, excluded_rows)?),
+        } => codec::encode(&attempt.select_schemas(&parts, excluded_rows)?),
         ImportTask::Rewrite {
             parts,
             extra_buffer_bytes,
@@ -142,24 +142,32 @@ impl ImportAttempt<'_> {
         Ok(())
     }
 
-    /// Returns the schema of the round, widened as `parts` require without `excluded_rows`.
-    fn select_schema(
+    /// Returns the schema that each of `parts` requires without `excluded_rows`. That of the round holds
+    /// all rows.
+    fn select_schemas(
         &self,
         parts: &[(SourceFile, InputPart)],
         mut excluded_rows: ExcludedRows,
-    ) -> Result<Schema> {
-        let mut schema = self.schema.clone();
-        if schema.columns.iter().any(Column::is_untyped) {
-            fix_text_columns(&mut schema, &*self.read_latest_manifest()?);
+    ) -> Result<Vec<Schema>> {
+        let (mut table_schema, mut schemas) =
+            (Schema::clone(&self.lease.assignment.schema), Vec::new());
+        if table_schema.columns.iter().any(Column::is_untyped) {
+            fix_text_columns(&mut table_schema, &*self.read_latest_manifest()?);
         }
         for (object, part) in parts {
-            schema = self.decode_file(object, Some(part), MIN_BUFFER_BYTES, |input| {
-                excluded_rows
-                    .select_next_part(input, part)?
-                    .choose_schema(&schema)
+            let schema = self.decode_file(object, Some(part), MIN_BUFFER_BYTES, |input| {
+                let input = excluded_rows.select_next_part(input, part)?;
+                match input.choose_schema(&table_schema) {
+                    // The part is valid after the earlier ones.
+                    Err(error) if error.kind == ErrorKind::InvalidInput => Ok(self.schema.clone()),
+                    selected => input.narrow_schema(from_ref(part), &selected?, &self.schema),
+                }
             })?;
+            if !schemas.contains(&schema) {
+                schemas.push(schema);
+            }
         }
-        Ok(schema)
+        Ok(schemas)
     }
 
     fn read_latest_manifest(&self) -> Result<Arc<Manifest>> {

@@ -98,9 +98,10 @@ impl EditCheck<'_> {
                 for rows in rows.chunks(QUERIED_ROW_COUNT) {
                     indexes.extend(self.find_unapplied_rows(rows).await?);
                 }
-                widened = input
-                    .without_rows(indexes.into_iter().collect())
-                    .choose_schema(schema)?;
+                let input = input.without_rows(indexes.into_iter().collect());
+                let (parts, selected) =
+                    (input.split_parts(u64::MAX)?, input.choose_schema(schema)?);
+                widened = input.narrow_schema(&parts, &selected, &widened)?;
             }
             *schema = widened;
         }
