@@ -22,3 +22,5 @@ The machine's load average was about 190, and the highest rate varied from 325 t
 **What remains.** The other impairments eject a node at any load. For a slow cache disk, see [H127](h127-slow-cache-disk.md).
 
 **Tests.** `slow_node_is_ejected_only_while_the_others_can_take_its_load` and `node_that_is_too_slow_for_its_clients_is_ejected_from_a_busy_tier` (tier). `test_slow_node_stays_ready_while_the_other_nodes_are_saturated` still failed in its one run, on two shared cores, and stays an expected failure. Either its node is over eight times slower, or its Python clients do not keep the others 80% busy; that was not examined.
+
+**A later run of `slow-node`,** on four shared cores with a test build, refused 3% and 4% of the queries in two runs of three, and 8% in one of two runs of the program before [H103's fix](h103-waiting-queries-hold-slots.md). The cause was not examined.
