@@ -11,3 +11,5 @@ Found by independent tests by models.
 **A `replace` with `if_greater`** dropped its deletions in the same way. Its resolution now names the id that its first new fragment had, so the preview moves those deletions to the new ids, and keeps the others that still apply. This case was found by reading, and was not run on real nodes.
 
 **Tests.** `preview_keeps_the_deletions_of_an_update_after_another_write` and `preview_keeps_the_deletions_of_a_replacement_after_another_write` (table), `small_commit_does_not_wait_for_the_reload_of_a_restarted_owner` (tier), and `test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit`.
+
+**Open, from a further independent test by a model.** With a text index, a one-row upsert or delete waited 13 to 49 s for a restarted or added node. Its commit adds the term counts of the deleted rows, whose first load waits for all parts of the segment. A commit should not wait for a derived resource while the node still loads the shard's files. `test_delete_does_not_wait_for_the_text_index_of_a_restarted_node` is expected to fail.

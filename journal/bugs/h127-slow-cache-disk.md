@@ -23,7 +23,7 @@ One node of two threads had its refine codes on a disk that was limited to 300 r
 | **Now** | 0, 0, 0 | 23, 20, 24 | 12.0, 12.4, 14.4 | 5.6 MB a query |
 | Now, with a healthy disk | 0, 0, 0 | 5, 5, 4 | 4.0, 3.9, 3.5 | As before |
 
-The few queries that kept the disk busy took up to 4 s.
+The few queries that kept the disk busy took up to 4 s. With a healthy disk and test builds of both programs, a query took 3.7, 3.9 and 3.9 ms of CPU time before, and 4.4, 3.6 and 4.3 ms now, on a busy machine.
 
 **Test.** `test_only_owner_answers_from_the_store_while_its_cache_disk_hangs`.
 
