@@ -180,6 +180,8 @@ async fn overhead_evicts_the_cache_and_limits_jobs_until_it_ends() {
     assert!((30..=34).contains(&cache.lock().len()));
     let has_room = |size_mib| pool.create_account().try_grow(size_mib * MIB).is_ok();
     assert_eq!([20, 40].map(has_room), [true, false]);
+    let job = pool.run_job(Duration::ZERO, async || allocate_reserved(40 * MIB));
+    assert_eq!(job.await.unwrap_err().kind, ErrorKind::Overloaded);
     pool.record_overhead(0);
     assert!(has_room(40));
 }

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use arrow_array::ArrayRef;
 use hashbrown::HashTable;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, check_job, memory};
 
 use crate::value::{Value, visit_values};
 
@@ -79,6 +79,8 @@ impl DictionaryBuilder {
     pub fn sort_values(&self, is_text: bool) -> Result<(SortedDictionary, Vec<u32>)> {
         let mut order: Vec<u32> = (0..self.ends.len() as u32).collect();
         order.sort_unstable_by_key(|&id| decode_value(self.get(id), is_text));
+        check_job()?;
+        memory::try_grow((self.bytes.len() + 2 * size_of_val(&order[..])) as u64)?;
         let mut indexes = vec![0; order.len()];
         let (mut bytes, mut starts) = (
             Vec::with_capacity(self.bytes.len()),
@@ -110,17 +112,27 @@ impl DictionaryBuilder {
 
     /// Returns the id of each of `values`, or `NULL_ID`.
     pub fn intern_values(&mut self, values: &ArrayRef) -> Result<Vec<u32>> {
-        let mut ids = Vec::with_capacity(values.len());
+        let (mut ids, mut status) = (memory::try_allocate(values.len())?, Ok(()));
         visit_values(values, |value| {
             ids.push(match value {
                 None => NULL_ID,
-                Some(Value::Text(text)) => self.intern(&text),
+                Some(Value::Text(text)) => {
+                    if status.is_ok() && text.len() > self.bytes.capacity() - self.bytes.len() {
+                        status = memory::try_reserve(&mut self.bytes, text.len());
+                    }
+                    if status.is_ok() {
+                        self.intern(&text)
+                    } else {
+                        NULL_ID
+                    }
+                }
                 Some(Value::Number(number)) => {
                     let (bytes, length) = encode_number(number);
                     self.intern(&bytes[..length])
                 }
             });
         })?;
+        status?;
         Ok(ids)
     }
 

@@ -17,7 +17,22 @@ pub enum Value<'a> {
     /// An integer, a boolean, a count of decimal or time units, or the rank of a float.
     Number(i128),
     /// UTF-8, or the result of [`Value::from_wide_units`].
-    Text(Cow<'a, [u8]>),
+    Text(#[serde(with = "text_bytes")] Cow<'a, [u8]>),
+}
+
+/// Encodes a text as one slice, instead of byte by byte.
+mod text_bytes {
+    use std::borrow::Cow;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(text: &[u8], output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_bytes(text)
+    }
+
+    pub fn deserialize<'de, 'a, D: Deserializer<'de>>(input: D) -> Result<Cow<'a, [u8]>, D::Error> {
+        Ok(Vec::from(bytes::Bytes::deserialize(input)?).into())
+    }
 }
 
 impl Value<'_> {

@@ -29,6 +29,11 @@ const MIN_OVERSIZED_BYTES: i64 = 256 * MIB;
 /// Memory that belongs to no job is freed without a notification.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// An overhead of over this fraction of a job's size is not the job's own.
+const OWN_OVERHEAD_DIVISOR: i64 = 4;
+/// Much of the overhead is in the heaps of idle threads, which exit after 10 s.
+const OVERHEAD_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
 type Reclaimer = Box<dyn Fn(u64) + Send + Sync>;
 
 #[derive(Default)]
@@ -67,6 +72,8 @@ pub(super) struct Refusal {
     pub error: Error,
     /// The size that the job tried to reach.
     size_bytes: i64,
+    /// Whether only [`MemoryPool::record_overhead`] keeps it from fitting alone.
+    is_caused_by_overhead: bool,
 }
 
 pub(super) struct Reservation<'a> {
@@ -191,6 +198,7 @@ impl MemoryPool {
     ) -> Result<T> {
         let job_id = self.create_job_id();
         let (mut account, mut was_too_large) = (MemoryAccount::new(self, job_id, 0), false);
+        let mut overhead_wait = Duration::ZERO;
         loop {
             let start_time = Instant::now();
             let attempt = account.charge_call(&mut start_attempt);
@@ -204,7 +212,13 @@ impl MemoryPool {
             if error.message.contains(&refusal.error.message) {
                 refusal.error.message = error.message;
             }
-            if refusal.error.kind == ErrorKind::TooLarge {
+            if refusal.is_caused_by_overhead {
+                overhead_wait += OVERHEAD_RETRY_INTERVAL;
+                if overhead_wait > wait_timeout {
+                    return Err(refusal.error);
+                }
+                tokio::time::sleep(OVERHEAD_RETRY_INTERVAL).await;
+            } else if refusal.error.kind == ErrorKind::TooLarge {
                 // Memory that belongs to no job, such as a message in transit, may have been the cause.
                 tokio::time::sleep(POLL_INTERVAL).await;
                 if was_too_large || !self.can_fit_alone(refusal.size_bytes) {
@@ -267,8 +281,14 @@ impl MemoryPool {
         let other_bytes = self.0.job_bytes.load(Relaxed) + uncharged_bytes - size_bytes;
         let needs_others = claimed_bytes > 0
             || other_bytes > missing_bytes.max(size_bytes / NEGLIGIBLE_SIZE_DIVISOR);
-        let (kind, cause) = if needs_others || !self.may_be_oversized(size_bytes) {
+        let needs_others = needs_others || !self.may_be_oversized(size_bytes);
+        let is_caused_by_overhead = !needs_others
+            && self.0.overhead_bytes.load(Relaxed)
+                > missing_bytes.max(size_bytes / OWN_OVERHEAD_DIVISOR);
+        let (kind, cause) = if needs_others {
             (ErrorKind::Overloaded, " beside the other work in progress")
+        } else if is_caused_by_overhead {
+            (ErrorKind::Overloaded, " while its memory is fragmented")
         } else {
             (ErrorKind::TooLarge, "")
         };
@@ -278,7 +298,11 @@ impl MemoryPool {
             (size_bytes - missing_bytes).max(0) / MIB
         );
         let error = Error::new(kind, message);
-        Err(Refusal { error, size_bytes })
+        Err(Refusal {
+            error,
+            size_bytes,
+            is_caused_by_overhead,
+        })
     }
 
     fn create_job_id(&self) -> JobId {
