@@ -62,13 +62,27 @@ The ten cases of M21, M25, H33 and H55 passed in one run.
 exact allocator. `stagedex-search/tests/limits.rs` runs nine kinds of queries with 0.5 MiB of free memory,
 doubles that until they succeed, and requires each run to stay within 3 MiB of it.
 
+## Checks
+
+Code that never asked the pool was the cause of [M101](bugs/m101-queries-outside-the-pool.md), and code that never checked its cancellation that of [M103](bugs/m103-queries-after-their-timeout.md). Mostly it was the same code: it had no context, or ran in a callback that cannot fail.
+
+| Option | Outcome |
+| --- | --- |
+| A context for every function | Not built. Tokenizers and collectors also serve builds and writes, and a full check reads the clock. |
+| Unwinding from a check | Not built. It needs no `Result`, but would pass through the locks of the cache. |
+| **The cancellation on the thread, with a counter of steps** | Chosen |
+
+`record_steps` adds to a thread-local counter, tests the allocator's flag, and runs the full check every 65,536 steps. `try_reserve` replaces the growth of a vector that the input can make large.
+
+`python/tests/limits/test_near_limits.py` sends requests with their fields near the limits to two nodes of 576 MiB. Before these checks, its queries alone had 20 violations.
+
 ## Limits
 
 - The capacity of a buffer counts, also the part that was never written.
-- Fragmentation and the allocations of C libraries are covered only by a fixed allowance.
+- Fragmentation and the allocations of C libraries beyond a fixed allowance are charged only once they are measured.
 - Jobs under 256 KiB are never refused.
 - Many jobs that each hold under a sixteenth of a claim can still delay it. A query gets 429 at half its timeout.
-- Workers and writes do not run as jobs yet, so M11, M24 and H54 are open.
+- A worker has an account only for [a text row that may not fit](bugs/m11-long-rows-by-real-bytes.md).
 - The CPU time of the counting was not measured.
 - The writer still has its own limits on keys, filters, scans and bodies, within the pool. They also
   bound a coordinator, which has no `--memory-limit`. So do the limits on HTTP bodies.

@@ -184,7 +184,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M8 | Small inputs decode to gigabytes | Fixed | [1](m8-shared-string-views.md), [2](m8-sparse-json-objects.md), [3](m8-wide-structs.md) |
 | M9 | Deletes have no admission | Fixed | [1](m9-deletes-without-admission.md) |
 | M10 | Results, keys, pages and models are outside the budgets | Fixed | [1](m10-keys-of-a-dense-append.md), [2](m10-huge-parquet-pages.md), [3](m10-keys-of-an-upsert.md), [4](m10-models-of-many-tables.md), [5](m10-results-of-peers.md), [6](m10-size-of-a-response.md) |
-| M11 | Workers exceed `--memory-limit` | Partly fixed | [1](m11-calibration-of-many-shards.md), [2](m11-rows-too-large-for-a-worker.md), [3](m11-tasks-planned-for-a-larger-worker.md) |
+| M11 | Workers exceed `--memory-limit` | Fixed | [1](m11-calibration-of-many-shards.md), [2](m11-rows-too-large-for-a-worker.md), [3](m11-tasks-planned-for-a-larger-worker.md), [4](m11-long-rows-by-real-bytes.md) |
 | M12 | A zoned timestamp panics JSON output | Fixed | [1](m12-local-time-beyond-calendar.md) |
 | M13 | Errors print control characters | Fixed | [1](m13-control-characters.md) |
 | M14 | A numpy integer after a time crashes Python | Fixed | [1](m14-numpy-integer-after-a-time.md) |
@@ -197,12 +197,12 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M21 | Long keys are outside a query node's budgets | Fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md), [pool](../memory-pool.md) |
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
-| M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md) |
+| M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md), [2](m11-long-rows-by-real-bytes.md) |
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
-| M101 | Queries allocate outside the pool | Open | |
+| M101 | Queries allocate outside the pool | Fixed | [1](m101-queries-outside-the-pool.md) |
 | M102 | Writes are outside the pool | Open | |
-| M103 | Work outlives its request | Partly fixed | [1](m103-wide-csv-blocks-writes.md) |
+| M103 | Work outlives its request | Partly fixed | [1](m103-wide-csv-blocks-writes.md), [2](m103-queries-after-their-timeout.md) |
 | M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |
@@ -250,7 +250,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H51 | One damaged status fails a build or a write | Fixed | [1](h51-damaged-status.md), [2](h51-status-that-a-request-cannot-get.md), [3](h51-missing-head.md), [4](h51-applied-write-counted-as-refused.md) |
 | H52 | A steady reader of a large response is disconnected as stalled | Fixed | [1](h52-steady-reader-counted-as-stalled.md) |
 | H53 | A frequent long folded phrase times out | Fixed | [1](h53-long-folded-phrase.md) |
-| H54 | A build refuses an n-gram row that fits its worker | Partly fixed | [1](h54-fitting-ngram-row-is-refused.md) |
+| H54 | A build refuses an n-gram row that fits its worker | Fixed | [1](h54-fitting-ngram-row-is-refused.md), [2](m11-long-rows-by-real-bytes.md) |
 | H55 | A stalled load of long keys delays the commits of other tables | Fixed | [1](h55-one-lock-for-long-keys.md), [pool](../memory-pool.md) |
 | H56 | A restarted query node is ready before it has loaded a new table | Fixed | [1](h56-ready-under-an-outdated-assignment.md), [2](../node-health.md) |
 | H57 | A pin by a 0.3.0 query node lets cleanup delete a running query's file | Fixed | [1](h57-pin-of-old-node-expires-versions.md) |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use stagedex_core::{Error, Metric, Result, RowAddress};
+use stagedex_core::{Error, Metric, Result, RowAddress, record_steps};
 use stagedex_index::Hit;
 use stagedex_text::TextRequest;
 use stagedex_vector::{CodeFilter, HitCode, RepeatOptions, ShardEstimates};
@@ -17,6 +17,8 @@ use crate::plan::Plan;
 use crate::text_ranking::{TextCandidates, TextRanking};
 
 const RANK_OFFSET: f64 = 60.0;
+/// The work to sort or fuse one hit.
+const HIT_STEP_COUNT: usize = 64;
 
 /// The best rows of some shards. Addresses hold fragment ids.
 #[derive(Default, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl Ranking {
             self.collected.add_results(candidates.collected)?;
             self.text.add_candidates(candidates.text);
         }
+        record_steps(self.hits.len() * HIT_STEP_COUNT)?;
         if let Some(options) = self
             .vector_options
             .find_next(&estimates, plan.source.candidate_count)
@@ -125,6 +128,7 @@ impl Ranking {
                 }
             }
         }
+        record_steps(self.hits.len() * HIT_STEP_COUNT)?;
         keep_lowest_hits(&mut self.hits, plan.source.candidate_count);
         if let Some((vector, max_distance)) =
             plan.source.vector.as_ref().zip(plan.source.max_distance)
@@ -132,6 +136,7 @@ impl Ranking {
             self.hits
                 .retain(|hit| get_distance(vector.metric, hit) <= max_distance);
         }
+        record_steps(self.hits.len() * HIT_STEP_COUNT)?;
         let coded_hits = self.take_coded_hits();
         if !coded_hits.is_empty() {
             self.repeated_request = Some(RepeatedRequest::Copies(CopyLookup {
@@ -178,18 +183,20 @@ impl Ranking {
                     (hits, plan.source.vector_weight),
                     (text_hits.unwrap_or_default(), 1.0),
                 ];
-                hits = fuse_rankings(rankings, plan.source.skipped_rank_count + 1);
+                hits = fuse_rankings(rankings, plan.source.skipped_rank_count + 1)?;
                 for hit in hits.iter_mut().filter(|_| has_boosts) {
                     let factor = self.factors.get(&hit.address).ok_or_else(|| {
                         Error::internal("the shards' results omit the boost of a row")
                     })?;
                     hit.value = (hit.value as f32 * factor).into();
                 }
+                record_steps(hits.len() * HIT_STEP_COUNT)?;
                 hits.sort_by(Hit::compare_descending);
             }
             (None, Some(text_hits)) => hits = text_hits,
             (None, None) => hits.iter_mut().for_each(|hit| hit.value = hit.value.abs()),
         }
+        record_steps(hits.len() * HIT_STEP_COUNT)?;
         if let Some(sorted_hits) = plan.collectors.finish_results(&mut self.collected)? {
             let values = BTreeMap::from_iter(hits.iter().map(|hit| (hit.address, hit.value)));
             hits = sorted_hits;
@@ -216,10 +223,11 @@ fn get_distance(metric: Metric, hit: &Hit) -> f64 {
 
 /// Scores each row by the sum of `weight / (60 + rank)` over the rankings, with ranks from `first_rank`.
 /// The result is not sorted.
-fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2], first_rank: u64) -> Vec<Hit> {
+fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2], first_rank: u64) -> Result<Vec<Hit>> {
     let mut fused = BTreeMap::new();
     for (ranking, weight) in rankings {
         for (rank, hit) in (first_rank..).zip(ranking) {
+            record_steps(HIT_STEP_COUNT)?;
             let entry = fused
                 .entry(hit.address)
                 .or_insert(Hit { value: 0.0, ..hit });
@@ -231,5 +239,5 @@ fn fuse_rankings(rankings: [(Vec<Hit>, f64); 2], first_rank: u64) -> Vec<Hit> {
     // response do.
     hits.iter_mut()
         .for_each(|hit| hit.value = f64::from(hit.value as f32));
-    hits
+    Ok(hits)
 }

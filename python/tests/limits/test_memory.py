@@ -18,6 +18,7 @@ from harness import (
     create_vectors,
     encode_parquet,
     poll_until,
+    require_condition,
     run_concurrently,
     wait_for,
 )
@@ -275,6 +276,23 @@ def test_highlights_of_a_row_with_millions_of_matches_stay_within_the_limit(test
     response = send_long_query(small_node, text="matrix 0", highlight=["body"])
     assert_within_memory_limit(small_node)
     assert len(response.require_success()["highlights"][0]["body"]) == 7_000_001
+
+
+def test_large_queries_beside_a_fragmented_cache_stay_within_the_limit(testbed):
+    testbed.start_coordinator()
+    create_long_rows(testbed, 200_000, 6000)
+    node = testbed.start_query_node(cache_size="1024MiB", memory_limit_mib=2048, thread_count=4)
+
+    def read_rows(seed):
+        keys = random.Random(seed).sample(range(200_000), 100)
+        return send_long_query(node, filter=f"id IN {tuple(keys)}", columns=["body"], limit=100)
+
+    # The store's blocks take a quarter more memory than the allocator counts.
+    run_concurrently(read_rows, range(400), 32)
+    require_condition(node.sum_metric("cache_memory_bytes") > 900 << 20, "a full cache")
+    response = send_long_query(node, limit=60_000, columns=["body"])
+    assert_within_memory_limit(node)
+    assert len(response.require_success()["rows"]) == 60_000
 
 
 def create_long_rows(testbed, row_count, length=4200):
