@@ -100,6 +100,5 @@ The order has these distances already, in 8 bits, but a shard that gets a route 
 
 ## Remaining
 
-- 15 rows of another source among 600,000 **built** rows have 0.87 for queries of that source, as in 0.5.0 (0.87) and 0.4.0 (0.85); 60 such rows have 0.96. Appended, they have 0.99, so a rebuild lowers their recall. The rule for appended rows would need another way to recognize them, such as the length of their residuals. `test_queries_find_the_few_built_rows_of_their_source` is expected to fail.
-- Two [groups of queries that share their neighbors](vector-gate.md#two-low-figures-that-are-small-samples) still miss under single filters (N3). With `--seed 24`, the descriptors have 0.900 under one region, where a row fails its scan bound. With `--seed 13`, diffuse proportions have 0.936 under one of 10 categories, and had 0.919.
+- A few built rows of another source, and queries that share their neighbors, have [rules of their own](vector-query-classes.md).
 - With 90% of the rows deleted, or an unindexed filter, the samples test about 9 times the rows of 0.5.0. Half of the sample kept the recall of three hard cases, but its error made ordinary filters of 0.27 to 13% read 4 to 6% more bytes at 8M x 768, so it was rejected.

@@ -26,4 +26,6 @@ Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the s
 
 **Third finding.** The generator's seed 3018 had 0.93 under a filter of 1%, because [the rule judged from about ten rows](../vector-fair-rounds.md#few-near-rows). It now has 0.98.
 
-**Still open.** [A few built rows of another source, and N3](../vector-fair-rounds.md#remaining).
+**Fourth finding.** A few built rows of another source had 0.84 to 0.90, and two groups of queries that share their hits had 0.900 and 0.936 under a filter. Both kinds of query are [unlike those of the calibration](../vector-query-classes.md). They now have 0.96 to 1.00. The tests are the gate's `few_built_rows_of_a_source`, `central_descriptors` and `central_proportions`, and `test_queries_find_the_few_built_rows_of_their_source`.
+
+**Still open.** The rule for those built rows [has conditions](../vector-query-classes.md#remaining).

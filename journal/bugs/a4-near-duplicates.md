@@ -10,8 +10,10 @@ Found by an independent test by a model.
 
 Reading every row with the query's code was rejected, because each query for a stored row would need the store. A plain limit of 0.7 misranked rows read it for 0.2% of the questions on WordNet; with a test of the density it is none of 5,000.
 
-**Left.** Up to five rows with equal codes at the cut-off of a distant query still tie. So does a list of over 4,096 whose first keys are exact copies. Such rows differ by less than the error that every estimate has, so their distances are right within 1%, and five of them misrank 1.25 rows on average. Exact copies, the usual case, are then in the right order. Telling the two apart would read the original vectors whenever any hit has a copy, or need [a hash of each vector](../vector-copies.md#not-done-near-duplicates).
+**Second fix.** Up to five rows with equal codes still tied if the query was far from them. The original vectors now rank all hits once a hit has the estimate of another row, in one shard or in the merge. [Nodes load those vectors](h31-exact-ranking-in-an-outage.md). The price is that a query with exact copies among its hits reads them too, and is repeated if the table has several shards.
 
-**Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`. `test_rows_with_equal_codes_are_ordered_by_distance` is expected to fail.
+**Left.** A search can miss the nearest row of a uniform list whose first keys are exact copies. A row that only the lookup of copies finds still ties with a hit of equal codes; the merge would need a further round for it.
+
+**Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`. `test_rows_with_equal_codes_are_ordered_by_distance` for the second fix.
 
 **Cost.** A query reads the store if it equals two or more rows, or has many copies among its hits. [Such a query can fail during a store outage](h31-exact-ranking-in-an-outage.md). Shards return up to two estimates a hit, which changes the messages between nodes. See [the costs of ordinary queries](a2-dense-and-drifted-rows.md#cost).

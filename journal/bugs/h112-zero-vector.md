@@ -10,11 +10,11 @@ Found by an independent test by a model.
 
 The first version fell back on the index search, which does not return the smallest keys, and its last attempt could list as few as 10,240 keys. An independent test by a model found 9 wrong rows of 20 after 11,000 null vectors.
 
-**Open.** Under `l2` the hits are the shortest rows. Among normalized rows only rounding decides that, so a right answer needs every original vector, and the search reads them by address. Two options were rejected:
+**Under `l2`** the hits are the shortest rows. Among normalized rows only rounding decides that, so a right answer needs every original vector. A search now gives up once it has read over 4,096 of them and a 32nd of the selected rows, and the shard is scanned in order. That also covers a query that is merely near zero. Two options were rejected:
 
 - Returning any of the tied rows. The codes would hide a row that is 1% shorter.
 - Refusing the query once over 16,384 rows tie. This was built and removed: the same test showed that it refused queries that 0.5.0 answered, also with lengths that vary by 0.1%, in hybrid queries, and for a later page after the first had succeeded.
 
-**Tests.** `zero_vector.rs` in the tests of `stagedex-search`. `known_issue_l2_refines_few_of_the_rows_of_one_length` is an expected failure.
+**Tests.** `zero_vector.rs` in the tests of `stagedex-search`.
 
-**Cost.** None. Under `l2`, `exhaustive` gives the same answer about ten times as fast. A query that is merely near zero, such as the mean of many rows, is as slow as before.
+**Cost.** Under `l2` the time still grows with the rows. On 400,000 rows of 384 dimensions, one run of a debug build took 293 ms, against 230 with `exhaustive`. An exhaustive search of an ordinary query took 70 ms, because `f32` sums reject most of its rows.

@@ -24,13 +24,27 @@ fn check_few_near_rows() -> Result<(), Failed> {
     Ok(check_recall(&measurements)?)
 }
 
+/// A100: the central queries of one kind share their hits, so one missed row lowers the recall of all.
+fn check_central_queries(name: &str, seed: u64) -> Result<(), Failed> {
+    let options = SampleOptions {
+        seed,
+        ..SampleOptions::DEFAULT
+    };
+    let measurements = measure_case(&find_case(name)?, options).map_err(|it| format!("{it:#}"))?;
+    Ok(check_recall(&measurements)?)
+}
+
+fn find_case(name: &str) -> Result<Case, Failed> {
+    let mut cases = list_generated_cases().into_iter();
+    Ok(cases
+        .find(|it| it.name == name)
+        .ok_or(format!("the case {name} is missing"))?)
+}
+
 /// A search reads 247 kB without the rule for wide lists, and 402 kB if that compares a centroid for each list.
 fn check_wide_list_bytes() -> Result<(), Failed> {
     const MAX_READ_BYTES: f64 = 350e3;
-    let mut cases = list_generated_cases().into_iter();
-    let case = cases
-        .find(|it| it.name == "append_six_longer_64_dot")
-        .ok_or("the case is missing")?;
+    let case = find_case("append_six_longer_64_dot")?;
     let measurements =
         measure_case(&case, SampleOptions::DEFAULT).map_err(|it| format!("{it:#}"))?;
     match measurements[0].compute_read_bytes() {
@@ -48,6 +62,12 @@ fn main() {
         .chain(SEEDS.map(draw_case));
     let trials = cases.map(create_trial).chain([
         Trial::test("seed_3018", check_few_near_rows),
+        Trial::test("central_descriptors", || {
+            check_central_queries("features_descriptors_128_filtered_l2", 24)
+        }),
+        Trial::test("central_proportions", || {
+            check_central_queries("features_proportions_100_categories_l2", 13)
+        }),
         Trial::test("wide_lists_read_few_bytes", check_wide_list_bytes),
     ]);
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();

@@ -30,6 +30,9 @@ pub struct Calibration {
     /// The widening of the replaced index, which applies if the build had no sampled queries.
     #[serde(default)]
     pub inherited_widening: Option<f32>,
+    /// The distance, in the model's space, that the last hit of few measured queries exceeded.
+    #[serde(default)]
+    pub max_usual_hit_distance: Option<f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,7 @@ impl Calibration {
             recall: None,
             sampled_queries: None,
             inherited_widening: None,
+            max_usual_hit_distance: None,
         }
     }
 

@@ -50,5 +50,5 @@ pub use search::request::{
     check_query,
 };
 pub use search::uncertainty::{RepeatOptions, ShardEstimates};
-pub use search::{compute_route, search_segments};
+pub use search::{compute_route, search_segments, search_unless_scan_is_faster};
 pub use vectors::find_omitted_rows;

@@ -74,7 +74,7 @@ impl SegmentMetadata {
         })
     }
 
-    /// Returns whether ordinary queries may be ranked by the table's own vectors.
+    /// Returns whether so many queries are ranked by the table's own vectors that a commit waits for those.
     pub fn needs_original_vectors(&self) -> bool {
         self.calibration.has_undecided_queries
             || self.calibration.max_crowding == 0.0

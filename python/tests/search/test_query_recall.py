@@ -32,12 +32,22 @@ def measure_recall(node, vectors, queries):
     return found_count / (10 * len(queries))
 
 
+def count_scanned_rows(node, queries):
+    """Return the median over `queries`."""
+    counts = []
+    for query in queries:
+        response = node.send_query(vector=query.tolist(), consistency="strong", profile=True)
+        steps = response.require_success()["profile"]["steps"]
+        counts.append(sum(step.get("scanned_row_count") or 0 for step in steps))
+    return np.median(counts)
+
+
 def rebuild_index(table):
     table.create_index(INDEX).wait()
     return table.describe()["indexes"][0]
 
 
-def test_rebuild_raises_the_recall_of_queries_unlike_the_rows(testbed):
+def test_rebuild_calibrates_for_queries_unlike_the_rows(testbed):
     """A row's neighbors are its own family of 20, but a query lies between many families."""
     coordinator = testbed.start_coordinator()
     testbed.start_worker()
@@ -47,12 +57,15 @@ def test_rebuild_raises_the_recall_of_queries_unlike_the_rows(testbed):
     index = table.describe()["indexes"][0]
     assert index["measured_recall"] >= 0.95
     assert index["measured_query_recall"] is None
+    plain_count = count_scanned_rows(node, vectors[:20])
     first_recall = measure_recall(node, vectors, queries)
 
     reported_recall = rebuild_index(table)["measured_query_recall"]
     recall = measure_recall(node, vectors, queries)
     print(f"recall {first_recall}, then {recall}, reported as {reported_recall}")
-    assert recall >= max(0.95, first_recall + 0.005)
+    # The queries are distant before the rebuild, and calibrated after it.
+    assert min(first_recall, recall) >= 0.97
+    assert count_scanned_rows(node, vectors[:20]) > 1.5 * plain_count
     assert abs(reported_recall - recall) < 0.035
     assert abs(coordinator.sum_metric("index_measured_query_recall") - reported_recall) < 0.001
 
@@ -75,12 +88,7 @@ def test_rebuild_keeps_the_widening_until_enough_queries_show_that_it_is_needles
         else:
             # The leader collects no sample from a node whose restart it has not seen yet.
             wait_for("a sampled build", lambda: rebuild_index(table)["measured_query_recall"])
-        counts = []
-        for query in vectors[:20]:
-            response = node.send_query(vector=query.tolist(), consistency="strong", profile=True)
-            steps = response.require_success()["profile"]["steps"]
-            counts.append(sum(step.get("scanned_row_count") or 0 for step in steps))
-        return np.median(counts)
+        return count_scanned_rows(node, vectors[:20])
 
     plain_count = rebuild_after_queries([])
     widened_count = rebuild_after_queries(draw_vectors(200, 3))
@@ -122,3 +130,24 @@ def test_build_commits_without_a_sample_that_cannot_be_stored_or_read(testbed):
         assert index["measured_query_recall"] is None
     proxy.clear_fault()
     assert rebuild_index(table)["measured_query_recall"] is not None
+
+
+def test_queries_find_the_few_built_rows_of_their_source(node):
+    random, dimension = np.random.default_rng(1), 64
+    scales = (np.arange(dimension) + 10.0) ** -0.5
+    scales /= np.linalg.norm(scales)
+
+    def draw_offsets(count):
+        return random.standard_normal((count, dimension)) * scales
+
+    def draw_rows(count, offset):
+        rows = centers[random.integers(len(centers), size=count)] + draw_offsets(count) + offset
+        return (rows / np.linalg.norm(rows, axis=1, keepdims=True)).astype("f4")
+
+    centers, [direction] = draw_offsets(300), draw_offsets(1)
+    offset = 1.5 * direction / np.linalg.norm(direction)
+    vectors = np.vstack([draw_rows(600_000, 0), draw_rows(15, offset)])
+    embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), dimension)
+    rows = pa.table({"id": np.arange(len(vectors)), "embedding": embeddings})
+    node.create_table(rows, stagedex.VectorIndex("embedding", metric="cosine"))
+    assert measure_recall(node, vectors, draw_rows(200, offset)) >= 0.95

@@ -15,6 +15,7 @@ pub fn list_cases() -> Vec<Case> {
         Case::new("filtered_near_duplicate_groups", generate_duplicate_groups),
         Case::new("unseen_long_documents", generate_long_documents),
         Case::new("small_appends_of_one_source", generate_small_appends),
+        Case::new("few_built_rows_of_a_source", generate_few_built_rows),
     ];
     cases
         .map(|case| case.expand_metrics(&[Metric::Cosine]))
@@ -55,6 +56,16 @@ fn generate_appended_source(sampler: &Sampler) -> Dataset {
         is_filter: false,
     });
     dataset
+}
+
+/// Only 15 rows have the source of [`generate_appended_source`], and the build includes them.
+fn generate_few_built_rows(sampler: &Sampler) -> Dataset {
+    let draw = |count| draw_offsets(sampler, count, 64, 0.5);
+    let (centers, offset) = (draw(300), normalize_rows(draw(1)) * 1.5);
+    let draw_rows = |count| sampler.choose_rows(&centers, count) + draw(count);
+    Dataset::draw(sampler, 600_000, &draw_rows)
+        .with_rows(&(draw_rows(15) + &offset))
+        .with_affected_queries(draw_rows(sampler.query_count) + &offset)
 }
 
 /// The filters select all appended rows, which are in 20 new topics, or two of those topics.

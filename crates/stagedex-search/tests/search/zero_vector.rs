@@ -87,10 +87,8 @@ fn l2_ranks_rows_of_one_length_like_an_exhaustive_search() {
     }
 }
 
-/// An expected failure (H112).
 #[test]
-#[should_panic(expected = "refined most of the tied rows")]
-fn known_issue_l2_refines_few_of_the_rows_of_one_length() {
+fn l2_refines_few_of_the_rows_of_one_length() {
     let node = create_node(&create_indexed_table(Metric::L2, true, 1));
     let request = json!({"vector": vec![0.0; DIMENSION], "profile": true});
     assert!(

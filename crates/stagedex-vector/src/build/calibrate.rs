@@ -12,6 +12,7 @@ use super::simulated_search::{IndexSize, RowScores, SimulatedSearch};
 use super::step::Step;
 use super::survey::{LeafSample, RouteSample, SurveyedCopy};
 use crate::calibration::{CALIBRATED_LIMIT, Calibration, DEFAULT_MAX_CROWDING, QueryCalibration};
+use crate::matrix::find_quantile;
 use crate::model::VectorModel;
 use crate::search::prepared_query::PreparedQuery;
 use crate::search::query_vector::REFINE_ERROR;
@@ -32,6 +33,8 @@ const BOUND_LOSS_SHARE: f32 = 0.1;
 const MAX_PLANTED_WIDENING: f32 = 16.0;
 /// Every query pays for the widening that sampled queries cause.
 const MAX_SAMPLED_WIDENING: f32 = 4.0;
+/// This share of the queries has hits at a usual distance.
+const USUAL_QUERY_SHARE: f32 = 0.9;
 const FRACTION_GROWTH: f32 = 1.15;
 /// If the 8-bit codes lose this share of what the target allows, the original vectors rank the hits.
 const MAX_CODE_LOSS_SHARE: f32 = 0.4;
@@ -68,6 +71,7 @@ pub fn calibrate_segment(
     }
     let (mut searches, mut codes) = (Vec::new(), CodePrecision::default());
     let (mut sampled_searches, mut sampled_codes) = (Vec::new(), CodePrecision::default());
+    let (mut hit_distances, mut sampled_hit_distances) = (Vec::new(), Vec::new());
     let held_out = step.read_held_out_rows()?;
     let queries = Vec::from_iter(held_out.iterate_queries());
     let size = IndexSize {
@@ -94,10 +98,15 @@ pub fn calibrate_segment(
             queries[index].1.is_none(),
         );
         let is_outlier = is_sampled && is_outlier_query(query, route[0].partition);
-        let (searches, codes) = match is_sampled {
-            true => (&mut sampled_searches, &mut sampled_codes),
-            false => (&mut searches, &mut codes),
+        let (searches, codes, hit_distances) = match is_sampled {
+            true => (
+                &mut sampled_searches,
+                &mut sampled_codes,
+                &mut sampled_hit_distances,
+            ),
+            false => (&mut searches, &mut codes, &mut hit_distances),
         };
+        hit_distances.push(hits[CALIBRATED_LIMIT - 1].distance);
         codes.add_query(query, neighbors, |it| {
             find_copies(it)
                 .iter()
@@ -141,12 +150,18 @@ pub fn calibrate_segment(
     if code_loss >= MAX_CODE_LOSS_SHARE * allowed_loss {
         (calibration.max_crowding, code_loss) = (0.0, 0.0);
     }
-    // With fewer than 1%, the original vectors are not worth their memory on a query node.
+    // With fewer than 1%, the original vectors are not worth delaying a commit.
     calibration.has_undecided_queries = codes.undecided_count > 0.01 * query_count;
     calibration.shard_count = step.plan.shard_bytes.iter().filter(|&&it| it > 0).count() as u32;
     let (fraction, routing_loss) = choose_fraction(step, model, report, &searches, allowed_loss)?;
     calibration.scanned_fraction = fraction;
     calibration.recall = Some(1.0 - routing_loss - code_loss - BOUND_LOSS_SHARE * allowed_loss);
+    // The widening covers the queries that are like a sufficient sample.
+    let distances = [hit_distances, sampled_hit_distances].into_iter();
+    calibration.max_usual_hit_distance = distances
+        .filter(|it| it.len() >= MIN_QUERY_COUNT)
+        .map(|mut it| find_quantile(&mut it, USUAL_QUERY_SHARE))
+        .reduce(f32::max);
     let base = step.plan.base.as_ref();
     calibration.sampled_queries = base.and_then(|it| it.metadata.calibration.sampled_queries);
     calibration.inherited_widening = step.plan.inherited_widening;

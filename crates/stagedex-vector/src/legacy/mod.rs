@@ -49,6 +49,7 @@ pub fn decode_metadata(segment: &Segment) -> Result<crate::SegmentMetadata> {
         calibration: crate::Calibration {
             sampled_queries: None,
             inherited_widening: None,
+            max_usual_hit_distance: None,
             target_recall: parameters.target_recall,
             scanned_fraction: calibration.scanned_fraction,
             shard_count: parameters.shard_count,

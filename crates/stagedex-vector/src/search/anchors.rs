@@ -112,6 +112,12 @@ impl<'a> Anchors<'a> {
         }
     }
 
+    /// Multiplies the margins of the lower bounds by `factor`. No anchor may exist yet.
+    pub fn widen_bounds(&mut self, factor: f32) {
+        debug_assert_eq!(self.created_count, 0);
+        self.deviation_count *= factor;
+    }
+
     pub fn limit_memory(&mut self) {
         if size_of_val(&self.codes[..]) + size_of_val(&self.anchors[..]) > MAX_CODE_BYTES {
             self.previous = NO_PREVIOUS_INDEX;

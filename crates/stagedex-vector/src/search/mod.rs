@@ -20,6 +20,7 @@ pub mod partition_order;
 mod pool;
 pub mod prepared_query;
 mod probing;
+mod query_class;
 pub mod query_vector;
 pub mod ranking;
 mod refine;
@@ -48,13 +49,19 @@ use self::partition_order::PartitionOrder;
 use self::prepared_query::PreparedQuery;
 pub use self::probing::OUTLIER_QUERY_WIDENING;
 use self::ranking::Ranking;
-use self::request::{SearchResult, SearchScope, VectorQuery, check_query};
+use self::request::{SearchResult, SearchScope, SearchedSegment, VectorQuery, check_query};
 pub use self::search_width::MIN_SCANNED_ROW_COUNT;
 use crate::legacy;
 use crate::metadata::SegmentMetadata;
 use crate::model::VectorModel;
 use crate::route::Route;
 use crate::segment_files::MODEL_FILE_INDEX;
+
+/// A scan reads this many original vectors in at most half the time that a search takes for one.
+const SCANNED_ROWS_PER_EXACT_ROW: f64 = 32.0;
+/// A search may always read this many original vectors, and this many more for each hit.
+const MIN_EXACT_ROW_COUNT: usize = 4096;
+const MIN_EXACT_ROWS_PER_HIT: usize = 4;
 
 /// Returns the nearest selected rows of all segments of `scope`. They do not depend on what the
 /// cache holds.
@@ -63,6 +70,31 @@ pub fn search_segments(
     scope: &SearchScope<'_>,
     context: &dyn SearchContext,
 ) -> Result<SearchResult> {
+    search_with_limit(query, scope, context, u64::MAX)
+}
+
+/// Like [`search_segments`], but abandons the search once a scan of the selected rows is faster. That is so if
+/// the codes cannot tell most rows apart, as for the zero vector among rows of one length.
+pub fn search_unless_scan_is_faster(
+    query: &VectorQuery,
+    scope: &SearchScope<'_>,
+    context: &dyn SearchContext,
+) -> Result<SearchResult> {
+    let count_rows =
+        |it: &SearchedSegment<'_>| it.rows.selectivity() * it.metadata.row_count as f64;
+    let row_count: f64 = scope.segments.iter().map(count_rows).sum();
+    let min_count = MIN_EXACT_ROW_COUNT + MIN_EXACT_ROWS_PER_HIT * query.limit;
+    let max_count = min_count as u64 + (row_count / SCANNED_ROWS_PER_EXACT_ROW) as u64;
+    search_with_limit(query, scope, context, max_count)
+}
+
+/// Abandons a search that needs over `max_exact_row_count` original vectors.
+fn search_with_limit(
+    query: &VectorQuery,
+    scope: &SearchScope<'_>,
+    context: &dyn SearchContext,
+    max_exact_row_count: u64,
+) -> Result<SearchResult> {
     for searched in scope.segments {
         check_query(query, searched.metadata.metric, searched.metadata.dimension)?;
     }
@@ -70,7 +102,20 @@ pub fn search_segments(
         return Ok(SearchResult::default());
     };
     let mut ranking = Ranking::new(query, scope, first.metadata.metric, context);
-    legacy::search_segments(query, &mut ranking)?;
+    ranking.max_exact_row_count = max_exact_row_count;
+    match rank_segments(query, &mut ranking) {
+        _ if ranking.is_abandoned => Ok(SearchResult {
+            is_abandoned: true,
+            statistics: ranking.statistics,
+            ..SearchResult::default()
+        }),
+        result => result,
+    }
+}
+
+fn rank_segments(query: &VectorQuery, ranking: &mut Ranking<'_>) -> Result<SearchResult> {
+    let (scope, context) = (ranking.scope, ranking.context);
+    legacy::search_segments(query, ranking)?;
 
     let mut segments = Vec::with_capacity(scope.segments.len());
     for (index, searched) in scope.segments.iter().enumerate() {
@@ -87,7 +132,7 @@ pub fn search_segments(
         probing::search_model(
             query,
             &Vec::from_iter(segments.extract_if(.., has_model)),
-            &mut ranking,
+            ranking,
         )?;
     }
     ranking.finish()

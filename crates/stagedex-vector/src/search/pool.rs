@@ -265,6 +265,12 @@ impl Pool {
         share.max(self.near_partitions.measure_share(first_round))
     }
 
+    /// Returns how many of the nearest rows are within `max_distance`.
+    pub fn count_near_rows_within(&self, max_distance: f32) -> usize {
+        let rows = self.near_rows.iter();
+        rows.filter(|it| it.distance <= max_distance).count()
+    }
+
     /// Returns the segment and the partition of each row that [`Self::measure_recent_share`] last counted.
     pub fn iterate_near_rows(&self) -> impl Iterator<Item = (u32, u32)> {
         self.near_rows

@@ -16,6 +16,7 @@ use super::open_segment::OpenSegment;
 use super::partition_order::PartitionOrder;
 use super::pool::{Candidate, Pool};
 use super::prepared_query::PreparedQuery;
+use super::query_class::QueryClass;
 use super::query_vector::MAX_PRECISE_DISTANCE;
 use super::ranking::Ranking;
 use super::request::VectorQuery;
@@ -38,9 +39,10 @@ use crate::segment_files::MODEL_FILE_INDEX;
 const WHOLE_PARTITION_COUNT: usize = 2;
 /// A search that lists its rows rescores at least this many for each hit.
 const MIN_LISTED_ROWS_PER_HIT: f32 = 32.0;
-/// Calibration saw no outlier query, so its minimum is this many times as large.
+/// Calibration saw no outlier query and few distant ones, so their minimum is this many times as large.
 pub const OUTLIER_QUERY_WIDENING: f32 = 4.0;
-/// The outliers that a search scans at least, relative to the other rows, if the query is an outlier.
+/// The outliers that a search scans at least, relative to the other rows, if the query is an outlier
+/// or distant.
 const OUTLIER_QUERY_WORK_RATIO: f32 = 1.0;
 /// The same for other queries under dot, whose hits may be the longest rows.
 const DOT_WORK_RATIO: f32 = 0.125;
@@ -101,6 +103,7 @@ struct ModelSearch<'a, 'b, 'c> {
     queue: LeafQueue<'a>,
     probe_count: usize,
     rule: StoppingRule,
+    class: QueryClass,
     selected_rows: SelectedRows,
     is_outlier: Option<bool>,
 }
@@ -155,6 +158,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
                 first_length,
                 route.map_or_else(Vec::new, |it| it.partitions.clone()),
             ),
+            class: QueryClass::default(),
             rescorer: Rescorer::new(query, segments, ranking, anchors, pool),
             queue: LeafQueue::default(),
             probe_count: 0,
@@ -232,6 +236,9 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             }
         }
         while !self.search_listed_rows(expected_fraction.max(SQRT_2 * fraction).into())? {
+            if self.probe_count == 0 {
+                self.classify_query();
+            }
             if self.probe_count == 0 && fraction < 1.0 {
                 self.follow_near_partitions();
                 let lists = self.find_lists(WHOLE_PARTITION_COUNT);
@@ -262,14 +269,21 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
             {
                 break;
             }
-            let widening = if self.is_outlier_query() {
-                OUTLIER_QUERY_WIDENING
+            if is_round {
+                let probed = self.order.get_nearest(self.probe_count);
+                self.class
+                    .record_round(self.rescorer.query, &self.rescorer.pool, probed);
+            }
+            let required_fraction = if self.is_outlier_query() {
+                OUTLIER_QUERY_WIDENING * min_fraction
+            } else if self.class.is_distant() {
+                min_fraction.max(OUTLIER_QUERY_WIDENING * self.rule.usual_fraction)
             } else {
-                1.0
+                min_fraction
             };
             if is_round
                 && self.finish_round(0, fraction / usual_fraction)
-                && 1.01 * fraction >= widening * min_fraction
+                && 1.01 * fraction >= required_fraction
             {
                 self.scan_misranked_rows(leaf_share)?;
                 return self.probe_outliers(fraction * leaf_count);
@@ -301,7 +315,7 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
     /// Searches the extra copies of the outliers by the same rule, after about `scanned_count` other leaves.
     fn probe_outliers(&mut self, scanned_count: f32) -> Result<()> {
         let (query, segments) = (self.rescorer.query, self.rescorer.segments);
-        let work_ratio = match self.is_outlier_query() {
+        let work_ratio = match self.is_outlier_query() || self.class.is_distant() {
             true => OUTLIER_QUERY_WORK_RATIO,
             false if query.is_dot => DOT_WORK_RATIO,
             false => return Ok(()),
@@ -342,6 +356,21 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
         }
     }
 
+    /// It must precede the first scan. A search that lists its rows needs no order of the partitions.
+    fn classify_query(&mut self) {
+        let rescorer = &mut self.rescorer;
+        self.class = QueryClass::new(
+            rescorer.query,
+            self.order.get_nearest(1)[0],
+            &rescorer.segments[0],
+            &self.rule,
+            rescorer.ranking.scope.row_fraction,
+        );
+        rescorer
+            .anchors
+            .widen_bounds(self.class.get_margin_factor());
+    }
+
     /// Only a search that the stopping rule ends needs this.
     fn follow_near_partitions(&mut self) {
         let (query, pool) = (self.rescorer.query, &mut self.rescorer.pool);
@@ -362,9 +391,11 @@ impl<'a, 'b, 'c> ModelSearch<'a, 'b, 'c> {
     }
 
     fn finish_round(&mut self, first_round: u32, excess: f32) -> bool {
-        let is_outlier = self.is_outlier_query();
+        let is_unusual = self.is_outlier_query()
+            || self.class.is_distant()
+            || self.class.is_central(&self.rescorer.pool);
         self.rule
-            .finish_round(&mut self.rescorer.pool, first_round, excess, is_outlier)
+            .finish_round(&mut self.rescorer.pool, first_round, excess, is_unusual)
     }
 
     /// Lists the selected rows if that is faster than probing `fraction`, and returns whether it did. The

@@ -3,7 +3,7 @@
 
 use std::cmp::Ordering;
 
-use stagedex_core::{Key, Metric, Result, RowAddress};
+use stagedex_core::{Error, Key, Metric, Result, RowAddress};
 use stagedex_index::{AllRows, Hit, SearchContext};
 
 use super::exact::ExactSearch;
@@ -64,6 +64,9 @@ pub struct Ranking<'a> {
     rows: Vec<RankedRow>,
     /// Whether some near-duplicates got exact values. The others then need those too.
     has_near_duplicates: bool,
+    /// Reading more original vectors fails, and sets `is_abandoned`.
+    pub max_exact_row_count: u64,
+    pub is_abandoned: bool,
     pub statistics: SearchStatistics,
 }
 
@@ -83,8 +86,9 @@ impl<'a> Ranking<'a> {
             hit_share: 1.0,
             limit: request.limit.max(CALIBRATED_LIMIT),
             rows: Vec::new(),
-
             has_near_duplicates: false,
+            max_exact_row_count: u64::MAX,
+            is_abandoned: false,
             statistics: SearchStatistics::default(),
         }
     }
@@ -194,6 +198,13 @@ impl<'a> Ranking<'a> {
         }
         addresses.sort_unstable();
         self.statistics.exact_row_count += addresses.len() as u64;
+        if self.statistics.exact_row_count > self.max_exact_row_count {
+            self.is_abandoned = true;
+            return Err(Error::internal(format!(
+                "the search needs over max_exact_row_count = {} original vectors",
+                self.max_exact_row_count
+            )));
+        }
         let mut search = ExactSearch::new(&self.request.vector, self.metric, self.limit)?;
         let rows = self.scope.segments[segment_index].rows;
         rows.read_vectors(&addresses, &mut |batch| {
@@ -216,7 +227,7 @@ impl<'a> Ranking<'a> {
             .collect()
     }
 
-    pub fn finish(mut self) -> Result<SearchResult> {
+    pub fn finish(&mut self) -> Result<SearchResult> {
         // A row that was ranked exactly with its list may also have an estimate from another copy.
         self.rows
             .sort_by_key(|row| (row.segment_index, row.hit.address, !row.is_exact));
@@ -263,11 +274,12 @@ impl<'a> Ranking<'a> {
             .take(2 * self.limit)
             .map(RankedRow::get_estimate);
         let estimates = ShardEstimates::new(estimates.collect(), self.hit_share);
-        let hits = self.rows.into_iter().take(self.request.limit);
+        let hits = self.rows.drain(..).take(self.request.limit);
         Ok(SearchResult {
             hits: hits.map(|row| (row.segment_index, row.hit)).collect(),
             estimates,
             statistics: self.statistics,
+            is_abandoned: false,
         })
     }
 

@@ -91,6 +91,8 @@ pub struct SearchResult {
     pub hits: Vec<(usize, Hit)>,
     pub estimates: ShardEstimates,
     pub statistics: SearchStatistics,
+    /// Whether the caller must scan the rows instead; see [`super::search_unless_scan_is_faster`].
+    pub is_abandoned: bool,
 }
 
 /// Fails unless `query` is valid for a column of `dimension`, which is zero if it is unknown.

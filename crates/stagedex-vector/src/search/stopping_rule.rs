@@ -18,8 +18,8 @@ const TWO_DOUBLINGS_SHARE_FACTOR: f32 = 3.0;
 /// A shard's nearest rows are farther than the table's, and are found later, so that share grows with this
 /// power of the shard count.
 const SHARD_EXPONENT: f32 = 0.22;
-/// The share for a query that is an outlier or converges slowly. Each doubling then finds nearly as much
-/// as the one before.
+/// The share for a query that is unlike the calibrated ones or converges slowly. Each doubling then finds
+/// nearly as much as the one before.
 const STRICT_RECENT_SHARE_PER_LOSS: f32 = 0.6;
 /// A search converges slowly if it needs this many times the expected work. The lower value applies if
 /// the held-out rows needed less than the fixed minimum, which then overstates the expected work.
@@ -27,6 +27,9 @@ const SLOW_CONVERGENCE_EXCESSES: [f32; 2] = [2.5, 12.0];
 /// A slow search that found this share of its nearest rows after the expected work has a diffuse query.
 /// Its finds are irregular, so the rule counts more rounds.
 const MIN_DIFFUSE_LATE_SHARE: f32 = 0.3;
+/// The held-out rows lie in dense clusters if they need at most this many times the fixed minimum. It
+/// exceeds 1 because of shards of unequal size.
+const MAX_DENSE_FRACTION_RATIO: f32 = 1.3;
 
 /// Returns the number of nearest rows that the rule follows.
 pub fn count_near_rows(limit: usize) -> usize {
@@ -38,6 +41,8 @@ pub struct StoppingRule {
     pub min_fraction: f32,
     /// The same without the widening by sampled queries, which must not make their searches count as slow later.
     pub usual_fraction: f32,
+    /// Whether the held-out rows found their hits within the fixed minimum.
+    pub has_dense_clusters: bool,
     recent_share: f32,
     strict_recent_share: f32,
     slow_excess: f32,
@@ -79,6 +84,7 @@ impl StoppingRule {
         Self {
             min_fraction,
             usual_fraction,
+            has_dense_clusters: usual_fraction <= MAX_DENSE_FRACTION_RATIO * fixed_fraction,
             recent_share: RECENT_SHARE_PER_LOSS * allowed_loss * row_fraction.powf(-SHARD_EXPONENT),
             strict_recent_share: STRICT_RECENT_SHARE_PER_LOSS * allowed_loss,
             slow_excess: (low * (usual_fraction / fixed_fraction).powi(2)).min(high),
@@ -92,11 +98,11 @@ impl StoppingRule {
         pool: &mut Pool,
         first_round: u32,
         excess: f32,
-        is_outlier: bool,
+        is_unusual: bool,
     ) -> bool {
         pool.round += 1;
         let is_slow = excess > self.slow_excess;
-        let max_share = if is_slow || is_outlier {
+        let max_share = if is_slow || is_unusual {
             self.strict_recent_share
         } else {
             self.recent_share

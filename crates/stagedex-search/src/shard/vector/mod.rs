@@ -8,7 +8,8 @@ use stagedex_core::{FragmentSlice, Result, RowAddress};
 use stagedex_index::{Hit, RowFilter, RowSource, scan_in_parallel};
 use stagedex_vector::{
     CodeFilter, ExactSearch, HitCode, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
-    estimate_exact_nanoseconds, find_copies, get_code_filter, list_hit_codes, search_segments,
+    estimate_exact_nanoseconds, find_copies, get_code_filter, list_hit_codes,
+    search_unless_scan_is_faster,
 };
 
 use self::zero_vector::list_zero_product_hits;
@@ -41,12 +42,14 @@ pub(super) fn search_vectors<'a>(
             keep_lowest_hits(&mut candidates.hits, plan.query.limit);
             continue;
         }
-        let mut hits = scan_uncovered_rows(context, shard, plan, plan.index_position)?;
+        let search = |position| search_index(context, shard, plan, position, options, needs_ties);
+        let index_result = plan.index_position.map(search).transpose()?.flatten();
+        let searched_position = plan.index_position.filter(|_| index_result.is_some());
+        let mut hits = scan_uncovered_rows(context, shard, plan, searched_position)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
-        if let Some(position) = plan.index_position {
-            let (index_hits, mut estimates, codes) =
-                search_index(context, shard, plan, position, options, needs_ties)?;
-            estimates.add_scanned_hits(&hits);
+        if plan.index_position.is_some() {
+            let (index_hits, mut estimates, codes) = index_result.unwrap_or_default();
+            estimates.add_scanned_hits(&hits, needs_ties);
             candidates.estimates.push((shard.shard_index, estimates));
             candidates.hit_codes.extend(codes);
             hits.extend(index_hits);
@@ -132,7 +135,8 @@ fn create_scope<'a>(
 type IndexResult = (Vec<Hit>, ShardEstimates, Vec<(RowAddress, HitCode)>);
 
 /// The search is approximate, so it must not use the hits of other shards. Its result would then depend
-/// on which shards share a task, and so on the node that received the query.
+/// on which shards share a task, and so on the node that received the query. Returns `None` if a scan of the
+/// shard is faster.
 fn search_index<'a>(
     context: &'a TaskContext<'a>,
     shard: &'a ShardSelection<'a>,
@@ -140,7 +144,7 @@ fn search_index<'a>(
     index_position: usize,
     options: &RepeatOptions,
     needs_ties: bool,
-) -> Result<IndexResult> {
+) -> Result<Option<IndexResult>> {
     let step = context.start_step();
     shard.use_repeatable_estimate()?;
     let filters = SegmentFilter::create_all(context, std::slice::from_ref(shard), index_position)?;
@@ -155,7 +159,7 @@ fn search_index<'a>(
         exact_ranking_bound: options.exact_ranking_bound,
         ..create_scope(context, plan, segments)?
     };
-    let result = search_segments(&plan.query, &scope, &context.cache)?;
+    let result = search_unless_scan_is_faster(&plan.query, &scope, &context.cache)?;
     let mut codes = Vec::new();
     if needs_ties {
         let min_key = context
@@ -174,7 +178,7 @@ fn search_index<'a>(
         address: filters[index].get_table_address(hit.address),
         ..hit
     });
-    Ok((hits.collect(), result.estimates, codes))
+    Ok((!result.is_abandoned).then(|| (hits.collect(), result.estimates, codes)))
 }
 
 /// Scans all rows of `shard` if `index_position` is `None`.
