@@ -28,13 +28,10 @@ spec:
           containers:
             - name: build
               image: stagedex
+              # Name no index here: only a rebuild of all indexes erases deleted rows.
               args:
                 - build
                 - products
-                - --vector=embedding
-                - --metric=cosine
-                - --text=title,body
-                - --scalar=category
                 - --retry-failed
                 - --url=http://stagedex:7700
               env:

@@ -9,6 +9,7 @@ use stagedex_core::{Fragment, Result, Segment};
 use stagedex_table::{MAX_MERGED_SEGMENT_ROW_COUNT, SegmentSize, compute_merge_tier};
 
 use crate::build_kind::BuildView;
+use crate::erasure::is_purged_job;
 use crate::job::Job;
 use crate::planning::{ModelInputs, RoundPlanner};
 use crate::sharding::ShardMap;
@@ -27,7 +28,8 @@ pub(crate) fn plan_catch_up(
     task_row_count: Option<u64>,
     min_row_count: u64,
 ) -> Result<Vec<JobPlan>> {
-    plan_current_jobs(view, task_row_count, min_row_count, &|_| true)
+    let is_covering = |job: &Job| !is_purged_job(&job.plan, &view.latest);
+    plan_uncovered_fragments(view, task_row_count, min_row_count, &|_| true, &is_covering)
 }
 
 /// Like [`plan_catch_up`], for a build that commits only the segments of the jobs that are `is_current`.
@@ -37,7 +39,18 @@ pub(crate) fn plan_current_jobs(
     min_row_count: u64,
     is_current: &dyn Fn(&Job) -> bool,
 ) -> Result<Vec<JobPlan>> {
-    let mut gaps = list_uncovered_fragments(view, &(0..0), is_current);
+    plan_uncovered_fragments(view, task_row_count, min_row_count, is_current, &|_| true)
+}
+
+/// A current job for which `is_covering` is false gives the new jobs only its definition and model.
+fn plan_uncovered_fragments(
+    view: &BuildView<'_>,
+    task_row_count: Option<u64>,
+    min_row_count: u64,
+    is_current: &dyn Fn(&Job) -> bool,
+    is_covering: &dyn Fn(&Job) -> bool,
+) -> Result<Vec<JobPlan>> {
+    let mut gaps = list_uncovered_fragments(view, &(0..0), is_current, is_covering);
     let is_large = |fragments: &[Arc<Fragment>]| {
         fragments.iter().map(|f| f.count_live_rows()).sum::<u64>() >= min_row_count
     };
@@ -53,7 +66,7 @@ pub(crate) fn plan_current_jobs(
         let sizes = gaps.iter().map(|(_, it)| measure_fragments(it.iter()));
         let size = sizes.max_by_key(|size| size.row_count);
         replaced_jobs = select_replaced_jobs(view, size.unwrap_or_default());
-        gaps = list_uncovered_fragments(view, &replaced_jobs, is_current);
+        gaps = list_uncovered_fragments(view, &replaced_jobs, is_current, is_covering);
     }
     // Appends can bring any number of rows after the build's tasks were counted.
     let fragments = gaps.iter().flat_map(|(_, fragments)| fragments);
@@ -86,6 +99,7 @@ pub(crate) fn plan_current_jobs(
             plans.push(JobPlan {
                 inputs: inputs.clone(),
                 is_catch_up: true,
+                purge_version: view.latest.erasure.purge_version,
                 replaced_jobs: replaced_jobs.clone(),
                 ..plan
             });
@@ -143,6 +157,7 @@ fn list_uncovered_fragments<'a>(
     view: &BuildView<'a>,
     replaced_jobs: &Range<u32>,
     is_current: &dyn Fn(&Job) -> bool,
+    is_covering: &dyn Fn(&Job) -> bool,
 ) -> Vec<(&'a Job, Vec<Arc<Fragment>>)> {
     let source_ids = view
         .logged
@@ -154,15 +169,13 @@ fn list_uncovered_fragments<'a>(
     };
     for job in view.logged.list_unreplaced_jobs().filter(is_kept) {
         // A replacement has the jobs of each definition that an index has had since its submission.
-        match indexes
-            .iter_mut()
-            .find(|(first, _)| first.plan.spec == job.plan.spec)
-        {
-            Some((_, coverage)) => *coverage |= &job.fragment_ids,
-            None => indexes.push((
-                job,
-                source_ids.cloned().unwrap_or_default() | &job.fragment_ids,
-            )),
+        let position = (indexes.iter()).position(|(first, _)| first.plan.spec == job.plan.spec);
+        let position = position.unwrap_or_else(|| {
+            indexes.push((job, source_ids.cloned().unwrap_or_default()));
+            indexes.len() - 1
+        });
+        if is_covering(job) {
+            indexes[position].1 |= &job.fragment_ids;
         }
     }
     let list_fragments = |(job, coverage): (&'a Job, RoaringBitmap)| {

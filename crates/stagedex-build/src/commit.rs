@@ -327,6 +327,7 @@ impl PendingCommit<'_> {
             let logged = self.driver.create_view().logged;
             let request = CommitRequest {
                 adopted_index_names: self.driver.kind.list_adopted_index_names(logged),
+                is_purge: self.driver.kind.must_compact(),
                 replica_count: self.driver.kind.get_replica_count(),
                 summary: encode_commit_summary(&self.driver),
                 requires_segments: self.stale_segments_count < MAX_INDEX_ROUND_COUNT,

@@ -45,6 +45,10 @@ pub(crate) trait StoredRequest: Serialize + DeserializeOwned {
     /// The type that format 1 stored.
     type Format1: DeserializeOwned + Into<Self>;
 
+    fn is_purge(&self) -> bool {
+        false
+    }
+
     /// Returns the bytes that identify a repeat of the request, also one of an earlier release.
     fn encode_identity(&self) -> Bytes {
         codec::encode_stored(self)
@@ -53,6 +57,10 @@ pub(crate) trait StoredRequest: Serialize + DeserializeOwned {
 
 impl StoredRequest for BuildRequest {
     type Format1 = format_1::BuildRequest;
+
+    fn is_purge(&self) -> bool {
+        self.purge
+    }
 
     fn encode_identity(&self) -> Bytes {
         #[derive(Serialize)]

@@ -12,6 +12,7 @@ use crate::build_kind::{BuildKind, BuildView};
 use crate::catch_up::{create_shard_map, plan_catch_up};
 use crate::compaction::{plan_after_compaction, plan_rewrites};
 use crate::compaction_policy::select_rebuild_groups;
+use crate::erasure::is_purged_job;
 use crate::planning::{ModelInputs, RoundPlanner, count_row_ranges};
 use crate::query_sample::{QuerySamples, list_unplanned_columns};
 use crate::scheduler::FleetSummary;
@@ -307,6 +308,20 @@ fn exclude_fragments(
     shards
 }
 
+fn set_purge_version(mut plans: Vec<JobPlan>, latest: &Manifest) -> Vec<JobPlan> {
+    for plan in &mut plans {
+        plan.purge_version = latest.erasure.purge_version;
+    }
+    plans
+}
+
+/// Whether the last purge has made a job obsolete, and no round has followed it.
+fn has_unreplaced_purged_jobs(view: &BuildView<'_>) -> bool {
+    let list_plans = || view.logged.list_index_jobs().map(|job| &job.plan);
+    list_plans().all(|plan| plan.purge_version < view.latest.erasure.purge_version)
+        && list_plans().any(|plan| is_purged_job(plan, &view.latest))
+}
+
 impl BuildKind for IndexBuild {
     fn list_index_names(&self) -> Vec<&str> {
         self.specs.iter().map(|spec| spec.name.as_str()).collect()
@@ -361,7 +376,7 @@ impl BuildKind for IndexBuild {
         };
         let mut plans = self.plan_beside_compaction(view, &compaction)?;
         plans.insert(0, compaction);
-        Ok(plans)
+        Ok(set_purge_version(plans, &view.latest))
     }
 
     fn plan_round(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
@@ -370,19 +385,26 @@ impl BuildKind for IndexBuild {
             self.choose_shards(view.options, &view.latest)
         } else if logged.find_unindexed_compaction().is_some() {
             create_shard_map(view)
+        } else if has_unreplaced_purged_jobs(view) {
+            return self.plan_catch_up(view, 1);
         } else {
-            return self.plan_adopted_indexes(view);
+            return Ok(set_purge_version(
+                self.plan_adopted_indexes(view)?,
+                &view.latest,
+            ));
         };
-        plan_after_compaction(logged, &view.latest, shard_map, |manifest, shard_map| {
-            self.plan_indexes(
-                view.options,
-                view.fleet,
-                manifest,
-                shard_map,
-                logged,
-                view.query_samples,
-            )
-        })
+        let plans =
+            plan_after_compaction(logged, &view.latest, shard_map, |manifest, shard_map| {
+                self.plan_indexes(
+                    view.options,
+                    view.fleet,
+                    manifest,
+                    shard_map,
+                    logged,
+                    view.query_samples,
+                )
+            })?;
+        Ok(set_purge_version(plans, &view.latest))
     }
 
     fn plan_catch_up(&self, view: &BuildView<'_>, min_row_count: u64) -> Result<Vec<JobPlan>> {
@@ -401,7 +423,8 @@ impl BuildKind for IndexBuild {
                 .logged
                 .list_jobs()
                 .find(|job| job.plan.spec.name == name)?;
-            Some(view.logged.collect_index(&job.plan.spec, None))
+            let is_current = |plan: &JobPlan| !is_purged_job(plan, &view.latest);
+            Some(view.logged.collect_index_part(&job.plan.spec, is_current))
         });
         let mut indexes = Vec::from_iter(indexes);
         // The commit attaches derived files to fragments, so any index can carry the key lookups.

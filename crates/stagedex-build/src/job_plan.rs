@@ -29,6 +29,9 @@ pub struct JobPlan {
     pub extended_build: Option<TransactionId>,
     /// From this id on, `fragments` are those that the build itself wrote, and that its commit numbers.
     pub first_new_ordinal: Option<u32>,
+    /// In a build of indexes, the [`stagedex_table::ErasureState::purge_version`] when it was planned.
+    #[serde(default)]
+    pub purge_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl JobPlan {
             inputs: Vec::new(),
             is_catch_up: false,
             replaced_jobs: 0..0,
+            purge_version: 0,
             extended_build: None,
             first_new_ordinal: None,
         }

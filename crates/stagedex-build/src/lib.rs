@@ -24,6 +24,7 @@ mod dispatcher;
 mod driver;
 mod election;
 mod endpoint_loss;
+mod erasure;
 mod fallback_worker;
 mod final_files;
 mod format_1;

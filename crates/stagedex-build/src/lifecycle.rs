@@ -13,6 +13,7 @@ use crate::build_kind::BuildKind;
 use crate::commit::run_to_commit;
 use crate::description::BuildDescription;
 use crate::driver::Driver;
+use crate::erasure::{OverdueCompaction, has_overdue_fragments};
 use crate::import::Import;
 use crate::index_build::IndexBuild;
 use crate::replacement::ReplacingImport;
@@ -77,8 +78,15 @@ async fn commit_build(
         .await
         .map_err(Rejection::Failed)?;
     let merges_key_lookups = term.get_key_lookup_delay(&build.scope.table).is_zero();
-    let (kind, submitted_at) =
-        decode_request(&build.transaction, &base, merges_key_lookups).map_err(Rejection::Failed)?;
+    let state = term.get_table(&build.scope.table);
+    let has_open_rebuild = state.is_some_and(|state| state.head.has_open_rebuild());
+    let (kind, submitted_at) = decode_request(
+        &build.transaction,
+        &base,
+        merges_key_lookups,
+        has_open_rebuild,
+    )
+    .map_err(Rejection::Failed)?;
     let base_version = base.version.number;
     let driver = Driver::load_build(term, build, &*kind, base, submitted_at);
     let driver = driver.await.map_err(Rejection::Failed)?;
@@ -134,6 +142,7 @@ fn decode_request(
     transaction: &Transaction,
     base: &Arc<Manifest>,
     merges_key_lookups: bool,
+    has_open_rebuild: bool,
 ) -> Result<(Box<dyn BuildKind>, Duration)> {
     if transaction.operation == Operation::Import {
         let BuildDescription {
@@ -154,10 +163,14 @@ fn decode_request(
     }
     let description = BuildDescription::decode(transaction)?;
     let kind: Box<dyn BuildKind> = if transaction.operation == Operation::AutoIndex {
-        Box::new(AutoIndex {
+        let auto_index = AutoIndex {
             base: base.clone(),
             merges_key_lookups,
-        })
+        };
+        match !has_open_rebuild && has_overdue_fragments(base) {
+            true => Box::new(OverdueCompaction(auto_index)),
+            false => Box::new(auto_index),
+        }
     } else {
         Box::new(IndexBuild::new(description.request, base)?)
     };

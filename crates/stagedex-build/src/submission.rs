@@ -387,6 +387,7 @@ impl Submission<'_> {
             fingerprint: self.idempotency_key.map(|_| fingerprint),
             incarnation: self.retried_build.and_then(Outcome::get_incarnation),
             description: codec::encode_stored(&description),
+            is_purge: description.request.is_purge(),
             since_version,
             ..OpenRequest::new(operation, self.idempotency_key)
         };

@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::auto_index::{is_auto_index_due, is_key_lookup_merge_due};
 use crate::cleanup::clean_table;
 use crate::description::BuildDescription;
+use crate::erasure::is_overdue_compaction_due;
 use crate::fallback_worker::run_fallback_worker;
 use crate::lifecycle::run_build;
 use crate::retry::retry_until_available;
@@ -215,11 +216,13 @@ async fn wait_for_version(term: &Term, table: &str, is_due: impl Fn(&TableState)
 /// Opens an `auto_index` transaction whenever one is due. Its driver does the rest.
 async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
     let mut delay = term.options.auto_index_delay;
+    let has_work =
+        |state: &TableState| is_auto_index_due(state) || is_overdue_compaction_due(state);
     loop {
         let retry_delay = term.get_key_lookup_delay(table);
         let is_lookup_due =
             |state: &TableState| retry_delay.is_zero() && is_key_lookup_merge_due(term, state);
-        let poll = |state: &TableState| is_auto_index_due(state).then_some(());
+        let poll = |state: &TableState| has_work(state).then_some(());
         tokio::select! {
             biased;
             () = term.wait_for_table(table, poll) => {}
@@ -231,7 +234,7 @@ async fn schedule_auto_index(term: &Term, table: &str) -> Infallible {
         // An open transaction holds versions against expiry, so it must be able to finish.
         let state = term.get_table(table);
         let merges_key_lookups = state.as_ref().is_some_and(is_lookup_due);
-        let is_due = merges_key_lookups || state.as_ref().is_some_and(is_auto_index_due);
+        let is_due = merges_key_lookups || state.as_ref().is_some_and(has_work);
         if !is_due || !term.dispatcher.inspect(Scheduler::can_run_auto_index) {
             continue;
         }

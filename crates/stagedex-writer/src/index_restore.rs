@@ -91,8 +91,10 @@ impl WriteTransaction<'_> {
                         .await?;
                 }
             }
-            // A restore may have revived rows that the new segments omit too.
-            is_new_plan = latest.restore_version > restore.evaluated_version;
+            // A restore may have revived rows that the new segments omit, and a purge may have
+            // erased rows that they have.
+            is_new_plan = latest.restore_version.max(latest.erasure.purge_version)
+                > restore.evaluated_version;
             if is_new_plan {
                 restore = self.plan_index_restore(source, &latest).await?;
             } else {

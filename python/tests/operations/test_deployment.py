@@ -28,7 +28,10 @@ def move_to_loopback(text, ports, directory):
 
 
 def run_build(ports, processes, build_arguments, build_environment):
-    """Start `processes`, pairs of arguments and environment, and build the table `products`."""
+    """Start `processes`, pairs of arguments and environment, and build the table `products`.
+
+    Return the indexes of that build. The table has four earlier ones.
+    """
     with contextlib.ExitStack() as stack:
         # The store starts first, so that it stops last.
         for arguments, environment in sorted(processes, key=lambda pair: pair[0][0] != "store"):
@@ -37,9 +40,14 @@ def run_build(ports, processes, build_arguments, build_environment):
         url = f"http://127.0.0.1:{ports['7700']}"
         table = stagedex.connect(url, api_key=KEYS["STAGEDEX_API_KEY"]).create_table("products")
         table.add([{"id": 1, "embedding": [1, 2], "title": "a", "body": "b", "category": 3}])
+        scalar_indexes = map(stagedex.ScalarIndex, ["id", "category"])
+        job = table.create_index(
+            stagedex.VectorIndex("embedding"), stagedex.TextIndex("body"), *scalar_indexes
+        )
+        job.wait()
         command = [EXECUTABLE, *build_arguments]
         subprocess.run(command, env=build_environment, check=True, timeout=60)
-        return table.describe()["indexes"]
+        return [it for it in table.describe()["indexes"] if it["build_id"] != job.build_id]
 
 
 @pytest.fixture
@@ -92,4 +100,4 @@ def test_kubernetes_manifests_are_valid_and_their_job_builds(ports, services, tm
     roles = [convert_pod(spec["template"]) for spec in specs if "template" in spec]
     assert {environment["STAGEDEX_STORE"] for _, environment in roles} == {"s3://stagedex/cluster"}
     [job] = (spec["jobTemplate"]["spec"] for spec in specs if "jobTemplate" in spec)
-    assert len(run_build(ports, [services["store"], *roles], *convert_pod(job["template"]))) == 3
+    assert len(run_build(ports, [services["store"], *roles], *convert_pod(job["template"]))) == 4

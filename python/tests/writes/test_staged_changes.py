@@ -144,3 +144,20 @@ def test_head_does_not_grow_while_an_import_is_staged(testbed, node):
         head_sizes.append(len(testbed.read_object("data/heads/products")))
     # The head also holds recent versions, until they move to the archive.
     assert min(head_sizes[-300:]) < min(head_sizes[200:500]) + 1000
+
+
+def test_staged_build_survives_a_purge_of_another_index(node):
+    rows = [{"id": key, "stock": key % 5, "title": "hat"} for key in range(500)]
+    table = node.create_table(rows, ScalarIndex("stock"))
+    table.delete("id < 100")
+    job = table.create_index(TextIndex("title"), publish="manual")
+    assert job.wait()["state"] == "staged"
+    table.rebuild_indexes(purge=True).wait()
+    query = {"text": "hat", "limit": 1000, "consistency": "strong", "timeout_ms": 60_000}
+    staged = node.send_query(**query, staged_build=job.build_id).require_success()
+    assert sorted(row["id"] for row in staged["rows"]) == list(range(100, 500))
+    job.publish()
+    assert job.wait()["state"] == "committed"
+    assert node.send_query(**query).require_success()["rows"] == staged["rows"]
+    assert [it["unindexed_row_count"] for it in table.describe()["indexes"]] == [0, 0]
+    assert table.verify()["ok"]

@@ -80,6 +80,7 @@ impl TestTable {
                 row_version: 1,
                 write_version: 1,
                 restore_version: 0,
+                erasure: Default::default(),
                 layout_cache: stagedex_table::LayoutCache::default(),
             },
             task_row_count: Some(1000),

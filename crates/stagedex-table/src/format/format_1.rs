@@ -271,6 +271,7 @@ impl From<ManifestRecord> for manifest_record::ManifestRecord {
             row_version: stored.row_version,
             write_version: None,
             restore_version: stored.restore_version,
+            erasure: Default::default(),
             fragment_chunks: stored.fragment_chunks,
             inline_fragments: stored.inline_fragments.into(),
             deletion_log: None,

@@ -169,6 +169,7 @@ impl StoredManifest {
             row_version: manifest.row_version,
             write_version: Some(manifest.write_version),
             restore_version: manifest.restore_version,
+            erasure: manifest.erasure,
             fragment_chunks: Vec::new(),
             inline_fragments: Vec::new(),
             deletion_log: None,
@@ -322,6 +323,7 @@ impl StoredManifest {
             row_version: record.row_version,
             write_version: record.write_version.unwrap_or(record.row_version),
             restore_version: record.restore_version,
+            erasure: record.erasure,
             layout_cache: base
                 .map(|it| it.manifest.layout_cache.clone())
                 .unwrap_or_default(),

@@ -24,6 +24,9 @@ pub(crate) struct ManifestRecord {
     #[serde(default)]
     pub write_version: Option<u64>,
     pub restore_version: u64,
+    /// Absent before release 0.6.0.
+    #[serde(default)]
+    pub erasure: crate::ErasureState,
     /// Objects of type `Vec<Fragment>`.
     pub fragment_chunks: Vec<ObjectId>,
     /// The fragments that follow the last chunk.

@@ -276,6 +276,22 @@ impl MetadataStore {
         }
     }
 
+    /// Returns the [`Head::legacy_swap_time`] of the successor of `stored`. The timestamp may be that of
+    /// a later head, which only delays expiry.
+    pub async fn read_legacy_swap_time(
+        &self,
+        stored: &StoredHead,
+    ) -> Result<Option<(u64, Duration)>> {
+        if stored.legacy_payload.is_none() {
+            return Ok(stored.head.legacy_swap_time);
+        }
+        let (path, serial) = (
+            self.layout.get_head_path(),
+            stored.head.create_observation().current_serial,
+        );
+        Ok((self.store.read_modified_time(&path).await?).map(|time| (serial, time)))
+    }
+
     /// `previous` must be a head or a [`super::Placeholder`], whose version never recurs.
     pub async fn swap_head(&self, previous: &StoredHead, next: &Head) -> Result<WriteOutcome> {
         let path = self.layout.get_head_path();

@@ -434,7 +434,21 @@ impl Planner<'_> {
             .map(|it| (it.object.path.clone(), Duration::ZERO));
         let old_count = self.count_older(checkpoints.collect(), retention).await?;
         let checkpoint = self.checkpoints[..old_count].last();
-        let serial = checkpoint.map(|it| it.current_serial.min(newest.id.serial()));
+        let mut serial = checkpoint.map(|it| it.current_serial);
+        if let Some((legacy_serial, time)) = head.legacy_swap_time
+            && serial < Some(legacy_serial)
+            && legacy_serial >= head.expiry_serial
+        {
+            let (store, path) = (&self.table.metadata.store, layout.get_head_path());
+            if store
+                .measure_remaining_time(&path, time, retention)
+                .await?
+                .is_zero()
+            {
+                serial = Some(legacy_serial);
+            }
+        }
+        let serial = serial.map(|serial| serial.min(newest.id.serial()));
         Ok(serial
             .max(earlier_swap.map(|it| it.id.serial()))
             .unwrap_or(0))

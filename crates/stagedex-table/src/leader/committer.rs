@@ -233,7 +233,12 @@ impl Committer {
             }
             self.context.check_active()?;
             let restore_sources = self.load_restore_sources().await;
+            let swap_time = self
+                .metadata
+                .read_legacy_swap_time(&self.snapshot.stored)
+                .await?;
             let mut batch = Batch::new(&self.context, &self.snapshot, &self.archived)?;
+            batch.head.legacy_swap_time = swap_time;
             let decisions = self.apply_queue(&mut batch, holder, restore_sources);
             match batch.finish() {
                 None if is_fresh => return Ok(decisions),

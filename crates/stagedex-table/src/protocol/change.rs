@@ -26,6 +26,8 @@ pub struct OpenRequest {
     pub incarnation: Option<u64>,
     /// Sets [`crate::Transaction::since_serial`]. A number above that of the base version stands for it.
     pub since_version: Option<u64>,
+    /// Sets [`crate::Head::last_purge_number`].
+    pub is_purge: bool,
 }
 
 impl OpenRequest {
@@ -37,6 +39,7 @@ impl OpenRequest {
             description: Bytes::new(),
             incarnation: None,
             since_version: None,
+            is_purge: false,
         }
     }
 }
@@ -273,6 +276,8 @@ pub struct CommitRequest {
     /// The indexes that a purge added to its build after its base version. Each may replace an
     /// index of any age that has the same definition.
     pub adopted_index_names: Vec<String>,
+    /// For a build, sets [`crate::ErasureState::purge_version`].
+    pub is_purge: bool,
     /// Sets [`crate::Manifest::replica_count`].
     pub replica_count: Option<u32>,
     /// For [`Operation::Write`], the writes whose combined effect `change` is.
@@ -290,6 +295,7 @@ impl CommitRequest {
             summary: Bytes::new(),
             requires_segments: false,
             adopted_index_names: Vec::new(),
+            is_purge: false,
             replica_count: None,
             writes: Vec::new(),
             details: Default::default(),

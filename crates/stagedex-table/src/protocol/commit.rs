@@ -308,7 +308,10 @@ impl Head {
                 Change::Update(update),
             ) => {
                 row_count = update.row_count;
-                start_rebase()?.apply_update(update)?
+                let rebase = start_rebase()?;
+                let (latest, next) = (rebase.latest, rebase.apply_update(update)?);
+                self.check_copied_rows(transaction, latest, &next)?;
+                next
             }
             (Operation::Import, Change::Replace(replacement)) => {
                 let rebase = start_rebase()?;
@@ -328,6 +331,9 @@ impl Head {
                     Some(compaction) => self.compact_fragments(rebase, compaction, change)?,
                     None => rebase.apply_build(indexes)?,
                 };
+                if request.is_purge {
+                    manifest.record_purge();
+                }
                 if !self.may_reuse_derived_files(transaction) {
                     manifest.remove_unused_derived_files();
                 }
@@ -444,6 +450,7 @@ impl Head {
             row_version: 1,
             write_version: 1,
             restore_version: 0,
+            erasure: Default::default(),
             layout_cache: LayoutCache::default(),
         })
     }

@@ -117,6 +117,13 @@ pub struct Head {
     /// the table's watermark. An older node may drop it, and the next leader's swap sets it again.
     #[serde(default)]
     pub has_watermark: bool,
+    /// The latest serial and the store's timestamp of the last head of an earlier format, which had no
+    /// checkpoint. An older node may drop it, and retention then counts from the first checkpoint.
+    #[serde(default)]
+    pub legacy_swap_time: Option<(u64, Duration)>,
+    /// The number of the last transaction that was opened for a purge, or 0. An older node may drop it.
+    #[serde(default)]
+    pub last_purge_number: u64,
     /// The transactions whose commit a repair may have discarded, each with the serial of the version
     /// that it restored. Their files stay while that is retained.
     #[serde(default)]
@@ -279,6 +286,9 @@ impl Head {
             staging: None,
             since_serial: since_serial.transpose()?,
         };
+        if request.is_purge {
+            self.last_purge_number = transaction.id.number;
+        }
         self.next_transaction_number += 1;
         self.transactions
             .insert(transaction.id, transaction.clone());

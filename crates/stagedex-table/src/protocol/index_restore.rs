@@ -9,6 +9,7 @@
 //!
 //! Neither is a text segment of a compacted fragment, whose rows are indexed again at their new addresses.
 //! Nor is any segment of an index whose column a restore has removed, or returned to a narrower type.
+//! Nor, after a purge, is a segment of a removed fragment, because it has the values of the purged rows.
 
 use roaring::RoaringBitmap;
 use stagedex_core::{Fragment, IndexKind, Result, Segment};
@@ -78,15 +79,21 @@ fn is_text_index(index: &Index) -> bool {
 
 impl IndexRestore {
     /// Returns a restore that adds no segment, and omits each that covers one of `revived_ids`, each of
-    /// a changed column, and each text segment of a fragment that was compacted since `source`.
+    /// a changed column, and each text segment of a fragment that was compacted since `source`. If the
+    /// table was purged since `source`, it omits each segment of a removed fragment.
     ///
     /// Narrowing such a segment would not do: its rows would count twice in the BM25 statistics.
     pub fn new(source: &Manifest, latest: &Manifest, revived_ids: &RoaringBitmap) -> Self {
+        let is_purged = latest.erasure.purge_version > source.version.number;
+        let is_omitted = |segment: &Segment| {
+            let ids = &segment.fragment_ids;
+            !ids.is_disjoint(revived_ids)
+                || (is_purged && ids.iter().any(|id| latest.find_fragment(id).is_none()))
+        };
         let create_update = |index: &Index| {
             let segments = index.segments.iter();
             let is_usable = latest.can_use_segments(source, index);
-            let replaced = segments
-                .filter(|entry| !is_usable || !entry.segment.fragment_ids.is_disjoint(revived_ids));
+            let replaced = segments.filter(|entry| !is_usable || is_omitted(&entry.segment));
             IndexUpdate {
                 name: index.spec.name.clone(),
                 build_id: index.build_id,
@@ -105,7 +112,7 @@ impl IndexRestore {
     }
 
     /// Advances from `previous` to `latest`, and omits each text segment, restored or new, of a
-    /// fragment that was compacted between them.
+    /// fragment that was compacted between them. A restore or a purge between them needs [`Self::new`].
     pub fn rebase(&mut self, source: &Manifest, previous: &Manifest, latest: &Manifest) {
         self.evaluated_version = latest.version.number;
         let mut covered_ids = RoaringBitmap::new();

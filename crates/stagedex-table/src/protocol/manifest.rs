@@ -76,12 +76,13 @@ pub struct Manifest {
     pub indexes: Vec<Index>,
     /// The id of the next fragment that is committed.
     pub next_fragment_id: FragmentId,
-    /// The number of the last version that changed rows.
+    /// The number of the last version that changed, compacted or purged rows.
     pub row_version: u64,
-    /// Like `row_version`, without compactions and writes of no rows.
+    /// Like `row_version`, without compactions, purges and writes of no rows.
     pub write_version: u64,
     /// The number of the last version that a restore or a replacement committed, or 0.
     pub restore_version: u64,
+    pub erasure: crate::ErasureState,
     pub layout_cache: LayoutCache,
 }
 

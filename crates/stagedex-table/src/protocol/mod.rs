@@ -8,6 +8,7 @@ mod column_ids;
 mod commit;
 mod compaction;
 mod default_index;
+mod erasure;
 mod expiry;
 mod fragment_list;
 mod grouped_writes;
@@ -33,6 +34,7 @@ pub use change::{
     NewFragment, NewIndex, NewRows, OpenRequest, RowSegments, RowUpdate,
 };
 pub use commit::{CommitContext, IndexCheck};
+pub use erasure::ErasureState;
 pub use expiry::{ExpiryTimer, Observation};
 pub use fragment_list::{FragmentChange, FragmentList, FragmentTotals};
 pub use grouped_writes::{GroupedWrite, WriteRecords};

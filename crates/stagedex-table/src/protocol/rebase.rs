@@ -149,6 +149,7 @@ impl<'a> Rebase<'a> {
         self.add_rows(&replacement.rows)?;
         self.delete_rows(resolution.map_or(&[], |it| &it.deletions))?;
         (self.next.write_version, self.next.restore_version) = (number, number);
+        self.next.erasure.record_replacement(first_id);
         self.apply_build(&indexes)
     }
 
@@ -219,6 +220,7 @@ impl<'a> Rebase<'a> {
             row_version: version.number,
             write_version: version.number,
             restore_version: version.number,
+            erasure: self.next.erasure,
             replica_count: self.next.replica_count,
             ..source.clone()
         }
@@ -299,6 +301,7 @@ impl<'a> Rebase<'a> {
             self.next.fragments.remove(id);
         }
         self.change_rows(&compaction.create_update(first_id)?)?;
+        self.next.erasure.record_compaction();
         match change.assign_compacted_ids(first_id)? {
             Change::Build(indexes) => self.apply_build(&indexes),
             Change::AutoIndex(updates) => self.apply_auto_index(&updates),

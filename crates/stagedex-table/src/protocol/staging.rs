@@ -155,6 +155,13 @@ impl Head {
         )))
     }
 
+    /// Whether `change` has segments of a fragment that was compacted since. If a purge did that, the
+    /// build stages another change, and otherwise it ends.
+    pub(crate) fn has_obsolete_segments(&self, transaction: &Transaction, change: &Change) -> bool {
+        matches!(change, Change::Build(_))
+            && self.check_compaction_conflict(transaction, change).is_err()
+    }
+
     /// Fails with `Conflict` if no further work can let `transaction` commit `change` after `latest`.
     pub fn check_staged_change(
         &self,

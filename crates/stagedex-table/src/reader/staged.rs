@@ -48,7 +48,7 @@ impl TableReader {
     ) -> Result<VersionLease> {
         let environment = self.store.environment();
         let watcher = self.get_watcher(&mut self.watchers.lock(), table);
-        let mut is_lagging = false;
+        let (mut is_lagging, mut is_reindexing) = (false, false);
         let resolution = async {
             loop {
                 let view = watcher.wait_for_view(Freshness::Strong).await?;
@@ -69,6 +69,11 @@ impl TableReader {
                         .with_staged_build(build.clone(), head.get_lease_duration());
                 let cached = self.find_change(file);
                 let staged = lease.protect(self.load_change(&cached, file)).await?;
+                is_reindexing = head.has_obsolete_segments(transaction, &staged.change);
+                if is_reindexing {
+                    environment.sleep(RESOLUTION_POLL_INTERVAL).await;
+                    continue;
+                }
                 let check = head.check_staged_change(transaction, &staged.change, lease.manifest());
                 check.map_err(|error| error.with_context(format!("build {id} cannot commit")))?;
                 let evaluated_version = match &staged.change {
@@ -97,6 +102,7 @@ impl TableReader {
                     ": it has not caught up with the latest writes; set consistency to \"bounded\", \
                      without min_version, to query it without them"
                 }
+                false if is_reindexing => ": it is indexing the rows that a purge has moved",
                 false => "",
             };
             Err(Error::unavailable(format!(

@@ -104,6 +104,30 @@ fn pin_keeps_a_head_in_format_2_until_a_leader_converts_it() {
 }
 
 #[test]
+fn retention_counts_from_the_last_swap_of_a_release_without_checkpoints() {
+    run_scenario(async |cluster| {
+        let previous = cluster.append_rows(1).await;
+        cluster.append_rows(1).await;
+        cluster.get_coordinator().node.kill();
+        // The swap lands a day after the manifest was written.
+        cluster.simulation.sleep(HOUR * 24).await;
+        let payload = Payload {
+            format_version: 2,
+            ..Payload::encode(&cluster.get_head())
+        };
+        let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+        store.put_payload(&path, payload).await.unwrap();
+        cluster.simulation.sleep(HOUR * (7 * 24 - 2)).await;
+        cluster.start_leader(Settings::default());
+        cluster.run_cleanup_for(HOUR).await;
+        assert!(cluster.is_retained(previous));
+        cluster.start_leader(Settings::default());
+        cluster.run_cleanup_for(HOUR * 2).await;
+        assert!(!cluster.is_retained(previous));
+    });
+}
+
+#[test]
 fn node_that_lacks_a_required_feature_neither_swaps_nor_sweeps() {
     run_scenario(async |cluster| {
         let orphan = cluster.open_transaction(Operation::Append).await.id;

@@ -401,23 +401,41 @@ fn staged_compaction_adopts_an_index_that_a_later_build_adds() {
 }
 
 #[test]
-fn purge_does_not_wait_for_a_staged_build_of_another_index() {
-    run_scenario(SMALL, async |cluster| {
-        cluster.time_build().await;
-        delete_rows(cluster, 0, 100..200).await;
-        let build_id = stage_build(cluster, &create_manual_request(&["vector2"])).await;
-        let request = BuildRequest {
-            purge: true,
-            ..BuildRequest::default()
-        };
-        let purge = cluster.submit_request(TABLE, &request).await.unwrap();
-        let manifest = cluster.load_committed_manifest(&purge.build_id).await;
-        assert!(manifest.find_fragment(0).is_none());
-        let error = read_staged_build(cluster, &build_id).await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Conflict, "{error}");
-        cluster.sleep(MINUTE).await;
-        cluster.expect_state(&build_id, BuildState::Conflict).await;
-    });
+fn purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows() {
+    for (has_failover, is_published_at_once) in [(false, false), (true, false), (false, true)] {
+        run_scenario(SMALL, async |cluster| {
+            cluster.time_build().await;
+            cluster.append_large_fragment(TABLE, 400).await.unwrap();
+            let request = create_manual_request(&["vector2", "other"]);
+            let build_id = stage_build(cluster, &request).await;
+            for fragment_id in [0, 2] {
+                delete_rows(cluster, fragment_id, 100..200).await;
+                let request = BuildRequest {
+                    purge: true,
+                    ..BuildRequest::default()
+                };
+                let purge = cluster.submit_request(TABLE, &request).await.unwrap();
+                let manifest = cluster.load_committed_manifest(&purge.build_id).await;
+                assert!(manifest.find_fragment(fragment_id).is_none());
+                if has_failover && fragment_id == 2 {
+                    cluster.wait_for_leader().await.node.kill();
+                }
+            }
+            if !is_published_at_once {
+                cluster.sleep(MINUTE).await;
+                assert!(is_fully_covered(
+                    &expect_latest_rows(cluster, &build_id).await
+                ));
+            }
+            publish_and_commit(cluster, &build_id).await;
+            let manifest = cluster.verify_latest().await;
+            assert_eq!(manifest.indexes.len(), INDEXES.len() + 2);
+            let fragment_ids = manifest.fragments.iter().map(|it| it.id).collect();
+            for index in &manifest.indexes {
+                assert_eq!(index.compute_coverage(), fragment_ids);
+            }
+        });
+    }
 }
 
 #[test]

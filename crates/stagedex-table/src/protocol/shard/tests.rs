@@ -40,6 +40,7 @@ fn create_manifest() -> Manifest {
         row_version: 1,
         write_version: 1,
         restore_version: 0,
+        erasure: Default::default(),
         layout_cache: LayoutCache::default(),
     }
 }
