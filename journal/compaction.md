@@ -5,7 +5,8 @@ the bytes. A one-row upsert took 1,000 GETs, and a deleted row could still be re
 
 **Decision.** Rewriting a fragment changes its rows' addresses, so every segment that covers it must
 be replaced in the same commit. Only a rebuild of all indexes does that anyway, and `auto_index` does
-for the smallest segments, so only those two compact. The rewriting is the build's first job.
+for the smallest segments, so only those two compact. [Erasure](erasure.md) covers the rows that they miss.
+The rewriting is the build's first job.
 
 ## What to rewrite
 
