@@ -343,16 +343,16 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P52 | Nested views are sent once for each slice | Fixed | [1](p52-nested-views-are-sent-repeatedly.md) |
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
 | P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
-| P100 | Deleted rows stay beyond their limit | Open | |
+| P100 | Deleted rows stay beyond their limit | Fixed | [1](p100-deleted-rows-stay.md) |
 | P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md), [2](p101-valid-tables-are-refused.md) |
 | P102 | Valid queries are refused | Partly fixed | [1](p102-valid-queries-are-refused.md) |
 | P103 | Ordinary writes are refused | Partly fixed | [1](p103-ordinary-writes-are-refused.md) |
 | P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |
 | P105 | A widening breaks a filter on two columns | Fixed | [1](p105-comparison-of-two-columns.md) |
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
-| P107 | A restore of indexes keeps a purged value | Open | [1](p107-index-restore-after-a-purge.md) |
+| P107 | A restore of indexes keeps a purged value | Fixed | [1](p107-index-restore-after-a-purge.md) |
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
-| P109 | A purge ends a staged build of another index | Open | [1](p109-purge-ends-a-staged-build.md) |
+| P109 | A purge ends a staged build of another index | Fixed | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
