@@ -74,6 +74,21 @@ Code that never asked the pool was the cause of [M101](bugs/m101-queries-outside
 
 `record_steps` adds to a thread-local counter, tests the allocator's flag, and runs the full check every 65,536 steps. `try_reserve` replaces the growth of a vector that the input can make large.
 
+The checks' cost is below the noise of a busy machine. Three release builds served 200,000 rows side by side, and took turns with 20 queries each. The table has the CPU time of 400 queries relative to the build before the checks, in three runs. The control is a copy of that build.
+
+| Query | With the checks | Control |
+| --- | --- | --- |
+| Vector | 1.09, 1.01, 0.91 | 1.06, 0.99, 0.96 |
+| Text | 1.17, 0.95, 1.00 | 1.17, 0.96, 0.88 |
+| Phrase | 0.98, 1.00, 1.05 | 0.93, 1.01, 1.00 |
+| Facet | 0.89, 0.91, 1.01 | 0.87, 1.06, 1.03 |
+| Highlight | 0.95, 1.01, 0.81 | 1.02, 0.92, 0.93 |
+| `LIKE` | 1.10, 0.89, 0.99 | 1.06, 1.01, 1.08 |
+| Boost filter | 1.06, 0.99, 1.12 | 0.94, 0.89, 0.99 |
+| `order_by` | 0.94, 0.98, 0.91 | 0.95, 0.99, 0.95 |
+
+Two earlier comparisons, in which the nodes alternated with each query, had the new build about 10% slower, and up to 31% with a boost. There, the old node shared its executable's pages with other processes. The profile showed the difference spread over unchanged code and the kernel, with the checks below 0.1% where they are not inlined. Instructions could not be counted. The CPU time of text builds was not compared.
+
 `python/tests/limits/test_near_limits.py` sends requests with their fields near the limits to two nodes of 576 MiB. Before these checks, its queries alone had 20 violations.
 
 ## Limits
