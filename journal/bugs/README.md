@@ -266,7 +266,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
 | H103 | One kind of query fails the others | Fixed | [1](h103-waiting-queries-hold-slots.md) |
-| H104 | The wait before a commit covers the wrong files | Partly fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
+| H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Fixed | [1](h105-writes-starve.md) |
 | H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
 | H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |

@@ -12,4 +12,16 @@ Found by independent tests by models.
 
 **Tests.** `preview_keeps_the_deletions_of_an_update_after_another_write` and `preview_keeps_the_deletions_of_a_replacement_after_another_write` (table), `small_commit_does_not_wait_for_the_reload_of_a_restarted_owner` (tier), and `test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit`.
 
-**Open, from a further independent test by a model.** With a text index, a one-row upsert or delete waited 13 to 49 s for a restarted or added node. Its commit adds the term counts of the deleted rows, whose first load waits for all parts of the segment. A commit should not wait for a derived resource while the node still loads the shard's files. `test_delete_does_not_wait_for_the_text_index_of_a_restarted_node` is expected to fail.
+## Upserts and deletes with a text index
+
+Found by a further independent test by a model.
+
+**Symptom.** A one-row upsert or delete waited 13 to 49 s for a restarted or added node.
+
+**Cause.** Its commit adds the term counts of the deleted rows, whose first load waits for all parts of the segment.
+
+**Fix.** While a node still loads the files that searches of a shard need, a commit does not wait for its derived resources, and they start last. Afterwards it does wait. Otherwise steady writes could replace each such load before its end, and the node would never be ready.
+
+In one run of the script, the upserts took 0.2 to 0.7 s, and one 6.6 s, against 27 s before. The cause of that one was not examined; the node read 1 MB a second.
+
+**Test.** `test_delete_does_not_wait_for_the_text_index_of_a_restarted_node`.

@@ -42,6 +42,10 @@ pub(crate) struct DemandProgress {
     /// Those of the loading resources that no committed version needs.
     pub loading_new_count: usize,
     pub loading_new_bytes: u64,
+    /// The part of `loading_new_count` that is derived.
+    pub loading_new_derived_count: usize,
+    /// Those of the loading resources that searches read, and from which others are derived.
+    pub loading_source_count: usize,
     pub loading_column_count: usize,
     pub loading_bytes: u64,
     /// The other fields omit the deferred resources that are not loaded.
@@ -54,6 +58,15 @@ pub(crate) struct DemandProgress {
     pub is_spilled: bool,
     /// Damage in a file that no committed version needs.
     pub damage: Option<Error>,
+}
+
+impl DemandProgress {
+    /// Whether a commit of this announcement need not wait. A derived resource cannot be made while
+    /// `committed`, the latest version of the shard, lacks its sources, and would speed up no query.
+    pub fn has_change(&self, committed: Option<&Self>) -> bool {
+        let lacks_sources = committed.is_some_and(|it| it.loading_source_count > 0);
+        self.loading_new_count == usize::from(lacks_sources) * self.loading_new_derived_count
+    }
 }
 
 struct Entry<B: Backend> {
@@ -92,6 +105,14 @@ impl<B: Backend> Entry<B> {
     /// Whether loading it takes much of the network.
     fn is_large(&self) -> bool {
         self.count_bytes() > MAX_SMALL_RESOURCE_BYTES && !self.resource().is_derived
+    }
+
+    fn is_source(&self) -> bool {
+        !self.resource().is_derived && self.resource().kind != ResourceKind::Column
+    }
+
+    fn is_new_and_derived(&self) -> bool {
+        !self.is_committed && self.resource().is_derived
     }
 
     fn is_loading(&self) -> bool {
@@ -137,6 +158,8 @@ impl<B: Backend> Entry<B> {
                     usize::from(self.resource().kind == ResourceKind::Column);
                 progress.loading_new_count += usize::from(!self.is_committed);
                 progress.loading_new_bytes += u64::from(!self.is_committed) * self.count_bytes();
+                progress.loading_new_derived_count += usize::from(self.is_new_and_derived());
+                progress.loading_source_count += usize::from(self.is_source());
                 progress.loading_bytes += self.count_bytes();
             } else if self.loaded.is_some() {
                 progress.loaded_bytes += self.count_bytes();
@@ -167,6 +190,8 @@ impl<B: Backend> Entry<B> {
                 usize::from(self.resource().kind == ResourceKind::Column);
             progress.loading_new_count -= usize::from(!self.is_committed);
             progress.loading_new_bytes -= u64::from(!self.is_committed) * self.count_bytes();
+            progress.loading_new_derived_count -= usize::from(self.is_new_and_derived());
+            progress.loading_source_count -= usize::from(self.is_source());
             progress.loading_bytes -= self.count_bytes();
         }
     }
@@ -274,11 +299,19 @@ impl<B: Backend> State<B> {
         for entry in self.entries.values() {
             entry.add_to_progress(&mut self.progress);
         }
+        let lacks_sources = |&index: &usize| {
+            let (shard, revision) = (self.demands[index].key.shard.clone(), None);
+            let committed = self.demand_indexes.get(&DemandKey { shard, revision });
+            committed.is_some_and(|&it| self.progress[it].loading_source_count > 0)
+        };
         let get_priority = |entry: &Entry<B>| {
             let indexes = entry.demand_indexes.iter();
+            let awaits_sources = entry.is_new_and_derived() && indexes.clone().all(lacks_sources);
             // A commit waits only for what it adds, also while the node loads the rest of the shard.
             let count_bytes = |progress: &DemandProgress| match entry.is_committed {
                 true => progress.loading_bytes,
+                // It would hold a slot until they are loaded; see `DemandProgress::has_change`.
+                false if awaits_sources => u64::MAX,
                 false => progress.loading_new_bytes,
             };
             let first_demand = indexes.map(|&i| (count_bytes(&self.progress[i]), i)).min();
@@ -593,7 +626,8 @@ impl<B: Backend> Loader<B> {
             if entry.is_deferred {
                 return progress.loading_deferred_bytes == 0;
             }
-            progress.loading_count == 0 || (!entry.is_committed && progress.loading_new_count == 0)
+            let has_new_files = progress.loading_new_count == progress.loading_new_derived_count;
+            progress.loading_count == 0 || (!entry.is_committed && has_new_files)
         };
         if has_failed || entry.demand_indexes.iter().any(is_finished) {
             self.progressed.notify_waiters();

@@ -251,8 +251,7 @@ impl<B: Backend> Node<B> {
                 && progress.is_some_and(|it| it.is_search_resource_missing);
             shards.push(ShardProgress {
                 owners: assigned.owners.clone(),
-                has_change: progress.is_some_and(|it| it.loading_new_count == 0)
-                    && !awaits_eviction,
+                has_change: progress.is_some_and(|it| it.has_change(committed)) && !awaits_eviction,
                 is_ready: progress.is_some_and(|progress| progress.loading_count == 0),
                 loses_replica: progress.is_some_and(|it| it.is_search_resource_missing)
                     && committed.is_some_and(|it| !it.is_search_resource_missing),

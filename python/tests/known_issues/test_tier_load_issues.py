@@ -7,12 +7,10 @@ import numpy as np
 from harness import (
     create_products,
     create_vectors,
-    list_paths,
     poll_until,
-    wait_for,
 )
 from query_tier.test_query_tier import INDEXES
-from stagedex import TextIndex, VectorIndex
+from stagedex import VectorIndex
 
 from . import mark_known_issue
 from .measurements import get_cpu_seconds
@@ -67,37 +65,3 @@ def test_slow_node_stays_ready_while_the_other_nodes_are_saturated(testbed):
         testbed.repeat_call(0, lambda node=node: node.send_query(**query))
     testbed.repeat_call(0.002, pause_slow_node)
     assert not poll_until(lambda: not nodes[0].is_ready(), 15)
-
-
-@mark_known_issue("H104: the deleted terms of a commit wait for the parts of a text index")
-def test_delete_does_not_wait_for_the_text_index_of_a_restarted_node(testbed):
-    # The wait for a stalled owner would otherwise end by itself.
-    coordinator = testbed.start_coordinator("--lease-timeout=10m", "--max-publish-wait=10m")
-    testbed.start_worker()
-    table = coordinator.create_table(create_products(0, 10_000), TextIndex("title"))
-    index_paths, proxy = list_paths(table, "index"), testbed.create_proxy(testbed.store)
-    has_arrived, is_released = threading.Event(), threading.Event()
-
-    def hold_index_read(request):
-        if request.path.removeprefix("/stagedex/") in index_paths:
-            has_arrived.set()
-            is_released.wait()
-        return request.forward()
-
-    node = testbed.start_query_node(store_proxy=proxy)
-    table.add(create_products(10_000, 1))
-    node.stop()
-    proxy.intercept_requests("GET", "/files/", hold_index_read)
-    node.start()
-
-    def is_node_loading():
-        nodes = coordinator.get_body("/v1/cluster")["query_nodes"]
-        return has_arrived.is_set() and any(it["health"] == "healthy" for it in nodes)
-
-    try:
-        wait_for("the restarted node to load", is_node_loading, 120)
-        assert poll_until(testbed.start_thread(table.delete, "id = 1").done, 20)
-    finally:
-        is_released.set()
-    response = node.wait_until_ready().send_query(text="item1 item2", consistency="strong")
-    assert [row["id"] for row in response.require_success()["rows"]] == [2]

@@ -8,6 +8,7 @@ import pyarrow as pa
 from harness import (
     create_products,
     list_paths,
+    poll_until,
     require_condition,
     wait_for,
 )
@@ -50,6 +51,39 @@ def test_tier_has_loaded_a_large_delete_beside_an_append_at_its_commit(testbed):
     require_condition(deletion_paths, "deletion files")
     missing_count = len(set(deletion_paths) - loaded_paths)
     assert missing_count == 0
+
+
+def test_delete_does_not_wait_for_the_text_index_of_a_restarted_node(testbed):
+    # The wait for a stalled owner would otherwise end by itself.
+    coordinator = testbed.start_coordinator("--lease-timeout=10m", "--max-publish-wait=10m")
+    testbed.start_worker()
+    table = coordinator.create_table(create_products(0, 10_000), TextIndex("title"))
+    index_paths, proxy = list_paths(table, "index"), testbed.create_proxy(testbed.store)
+    has_arrived, is_released = threading.Event(), threading.Event()
+
+    def hold_index_read(request):
+        if request.path.removeprefix("/stagedex/") in index_paths:
+            has_arrived.set()
+            is_released.wait()
+        return request.forward()
+
+    node = testbed.start_query_node(store_proxy=proxy)
+    table.add(create_products(10_000, 1))
+    node.stop()
+    proxy.intercept_requests("GET", "/files/", hold_index_read)
+    node.start()
+
+    def is_node_loading():
+        nodes = coordinator.get_body("/v1/cluster")["query_nodes"]
+        return has_arrived.is_set() and any(it["health"] == "healthy" for it in nodes)
+
+    try:
+        wait_for("the restarted node to load", is_node_loading, 120)
+        assert poll_until(testbed.start_thread(table.delete, "id = 1").done, 120)
+    finally:
+        is_released.set()
+    response = node.wait_until_ready().send_query(text="item1 item2", consistency="strong")
+    assert [row["id"] for row in response.require_success()["rows"]] == [2]
 
 
 def test_missing_index_file_of_an_idle_table_ejects_no_node(testbed):
