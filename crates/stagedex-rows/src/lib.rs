@@ -24,7 +24,8 @@ pub use fragment::{
 pub use input::{
     Constant, DecoderDemand, ExampleRow, FieldPath, Input, InputFormat, InputPart, InputReader,
     InputSpool, MappedField, MappedType, Omissions, PartialRows, PartitionTypes, TableView,
-    declare_schema, find_field_values, join_input_path, limit_decoder_memory, parse_column_type,
+    check_row_size, declare_schema, find_field_values, join_input_path, limit_decoder_memory,
+    parse_column_type,
 };
 pub use json_output::{JsonColumn, convert_to_json, count_escaped_bytes};
 pub use name_order::{create_sort_keys, is_order_unambiguous, sort_by_name};

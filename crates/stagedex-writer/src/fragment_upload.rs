@@ -1,9 +1,10 @@
 //! Decodes an input, encodes it as fragments and uploads them, in parallel and in bounded memory.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stagedex_core::{Column, Error, ErrorKind, IndexKind, MemoryFiles, Result, Schema};
+use stagedex_core::{Column, Error, IndexKind, MemoryFiles, Result, Schema, check_job};
 use stagedex_index::{KeyColumn, KeyColumnBuilder};
 use stagedex_rows::{
     EncodedFragment, FragmentEncoder, Input, Omissions, PartialRows, check_stored_dates,
@@ -13,6 +14,7 @@ use stagedex_storage::{EncodedFile, Store};
 use stagedex_table::{Manifest, NewFragment, NewRows, TransactionId};
 use tokio::sync::mpsc;
 
+use crate::jobs::create_cancellation_error;
 use crate::key_budget::KeyBudget;
 use crate::omitted_values::OmittedValues;
 use crate::row_segments::IndexTargets;
@@ -133,7 +135,9 @@ impl WriteTransaction<'_> {
             .acquire_slot(input.work_bytes(), 1)
             .await;
         let input = input.clone();
-        slot.run_work(move || inspect(&input)).await
+        self.limits
+            .run_job_once(slot.run_work(move || inspect(&input)))
+            .await
     }
 
     /// Returns the fragments that hold the rows of `input`, in the order of those rows.
@@ -193,18 +197,44 @@ impl WriteTransaction<'_> {
         PartEncoder {
             schema: schema.clone(),
             targets: targets.clone(),
-            path_prefix: self.create_unique_path("data"),
+            path_prefix: String::new(),
             store: self.writer.store.clone(),
             transaction: self.id(),
             position,
             fragment_bytes: self.limits.options.fragment_bytes,
             key_budget,
+            charged_row_count: Arc::default(),
             omits_null_columns: self.is_multipart_append(),
         }
     }
 
-    /// Uploads and indexes fragments while `encode` produces the next ones.
+    /// Uploads and indexes fragments while `encode` produces the next ones. It starts over if other jobs
+    /// hold its memory.
     pub async fn upload_part(
+        &self,
+        encoder: PartEncoder,
+        input_bytes: u64,
+        encode: impl Fn(&PartEncoder, &mpsc::Sender<PendingFragment>) -> Result<()>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Result<UploadedRows> {
+        let encode = Arc::new(encode);
+        let start_attempt = || {
+            let encoder = PartEncoder {
+                path_prefix: self.create_unique_path("data"),
+                ..encoder.clone()
+            };
+            let encode = encode.clone();
+            self.attempt_upload(encoder, input_bytes, move |encoder, outputs| {
+                encode(encoder, outputs)
+            })
+            .boxed()
+        };
+        self.limits.run_job(start_attempt).await
+    }
+
+    async fn attempt_upload(
         &self,
         encoder: PartEncoder,
         input_bytes: u64,
@@ -277,9 +307,11 @@ pub(crate) struct PendingFragment {
     omitted_values: OmittedValues,
 }
 
+#[derive(Clone)]
 pub(crate) struct PartEncoder {
     schema: Arc<Schema>,
     targets: Arc<IndexTargets>,
+    /// Each attempt has its own.
     path_prefix: String,
     store: Store,
     transaction: TransactionId,
@@ -287,6 +319,8 @@ pub(crate) struct PartEncoder {
     position: usize,
     fragment_bytes: u64,
     key_budget: Option<KeyBudget>,
+    /// The rows whose keys any attempt has charged to `key_budget`.
+    charged_row_count: Arc<AtomicU64>,
     /// See [`StoredColumns`]. A write of one request is instead repeated after a restore.
     omits_null_columns: bool,
 }
@@ -305,7 +339,7 @@ impl PartEncoder {
         batches: impl Iterator<Item = Result<PartialRows>>,
         outputs: &mpsc::Sender<PendingFragment>,
     ) -> Result<()> {
-        let cancelled = || Error::new(ErrorKind::Cancelled, "the request has ended");
+        let mut row_count = 0;
         let (key_index, _) = self.schema.find_column(&self.schema.key)?;
         let (mut batches, mut fragment_index) = (batches.peekable(), 0);
         let mut columns = StoredColumns::new(&self.schema, self.omits_null_columns);
@@ -320,18 +354,24 @@ impl PartEncoder {
                     .next_if(|batch| !batch.as_ref().is_ok_and(needs_new_encoder))
                     .transpose()?
             {
-                if outputs.is_closed() {
-                    return Err(cancelled());
-                }
+                check_job()?;
+                row_count += rows.num_rows() as u64;
                 omitted_values.add_batch(encoder.row_count(), omissions);
                 encoder.push_batch(&columns.project_batch(&rows)?)?;
                 if let Some(budget) = &self.key_budget {
-                    budget.charge_keys(rows.column(key_index))?;
+                    if self
+                        .charged_row_count
+                        .fetch_max(row_count, Ordering::Relaxed)
+                        < row_count
+                    {
+                        budget.charge_keys(rows.column(key_index))?;
+                    }
                     keys.extend_from_array(rows.column(key_index))?;
                 }
             }
             // Waiting before `finish` keeps a third complete file out of memory.
-            let output = futures::executor::block_on(outputs.reserve()).map_err(|_| cancelled())?;
+            let output = futures::executor::block_on(outputs.reserve())
+                .map_err(|_| create_cancellation_error())?;
             let (path, position) = (
                 self.choose_path(fragment_index),
                 self.position + fragment_index,

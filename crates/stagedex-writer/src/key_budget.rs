@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use parking_lot::Mutex;
+use stagedex_core::memory::{MemoryAccount, MemoryPool, adopt_bytes};
 use stagedex_core::{Error, ErrorKind, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -24,21 +25,23 @@ pub(crate) struct KeyMemory {
     /// One permit for each byte.
     pool: Arc<Semaphore>,
     overflow: Arc<Semaphore>,
+    process_memory: MemoryPool,
 }
 
 impl KeyMemory {
     /// All requests together take up to 1.5 times `max_request_bytes`.
-    pub fn new(max_request_bytes: u64) -> Self {
+    pub fn new(max_request_bytes: u64, process_memory: &MemoryPool) -> Self {
         Self {
             max_request_bytes,
             pool: Semaphore::new((max_request_bytes / 2).min(u32::MAX.into()) as usize).into(),
             overflow: Semaphore::new(1).into(),
+            process_memory: process_memory.clone(),
         }
     }
 
     /// Returns memory for keys that a budget of `self` already covers. No other request waits for it.
     pub fn create_unshared(&self) -> Self {
-        Self::new(self.max_request_bytes)
+        Self::new(self.max_request_bytes, &self.process_memory)
     }
 
     /// Runs `collect` once or twice. The caller keeps the returned budget for as long as the keys, and
@@ -52,6 +55,7 @@ impl KeyMemory {
             let budget = KeyBudget(Arc::new(Mutex::new(Usage {
                 memory: self.clone(),
                 used_bytes: 0,
+                account: self.process_memory.create_account(),
                 pool_permits: Vec::new(),
                 overflow_permit,
                 is_exhausted: false,
@@ -65,13 +69,15 @@ impl KeyMemory {
     }
 }
 
-/// The keys of one request. Clones share the budget.
+/// The keys of one request. Clones share the budget, and blocking work that has the keys holds one.
 #[derive(Clone)]
 pub(crate) struct KeyBudget(Arc<Mutex<Usage>>);
 
 struct Usage {
     memory: KeyMemory,
     used_bytes: u64,
+    /// The keys outlive the step that collected them, and other jobs must be able to wait for them.
+    account: MemoryAccount,
     pool_permits: Vec<OwnedSemaphorePermit>,
     overflow_permit: Option<OwnedSemaphorePermit>,
     is_exhausted: bool,
@@ -88,6 +94,7 @@ impl KeyBudget {
         let usage = &mut *self.0.lock();
         let (memory, max_bytes) = (&usage.memory, usage.memory.max_request_bytes);
         usage.used_bytes += bytes;
+        usage.account.charge_call(|| adopt_bytes(bytes));
         if usage.used_bytes > max_bytes {
             let message = format!(
                 "the keys of the rows need more than {max_bytes} bytes of memory; split it into \
@@ -124,7 +131,7 @@ mod tests {
 
     #[tokio::test]
     async fn keys_beyond_the_pool_wait_for_those_of_other_requests() {
-        let memory = KeyMemory::new(8 << 20);
+        let memory = KeyMemory::new(8 << 20, &MemoryPool::default());
         let collect = |key_count: usize| {
             memory.collect_keys(move |budget| async move {
                 budget.charge_keys(&Int64Array::from(vec![0; key_count]))

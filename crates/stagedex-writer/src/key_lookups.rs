@@ -154,6 +154,6 @@ impl Writer {
             })?;
             Ok(Some(KeyLookup { fragments, content }))
         });
-        lookup.await
+        limits.run_job_once(lookup).await
     }
 }

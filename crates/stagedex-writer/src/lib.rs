@@ -14,6 +14,7 @@ mod forwarding;
 mod fragment_upload;
 mod group;
 mod index_restore;
+mod jobs;
 mod key_budget;
 mod key_cache;
 mod key_lookup_plan;
@@ -37,6 +38,7 @@ mod table_states;
 mod text_order;
 mod transaction;
 mod upsert_input;
+mod value_batches;
 mod writer;
 
 pub use body::RowBody;
@@ -53,10 +55,11 @@ pub use writer::{WriteResult, Writer};
 
 use stagedex_core::{Error, Result};
 
-/// Runs `work` where it cannot stall the async runtime.
+/// Runs `work` where it cannot stall the async runtime, as part of the current job.
 async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    let (work, _guard) = jobs::bind_work(work);
     let result = tokio::task::spawn_blocking(work).await;
     result.map_err(Error::internal)?
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use stagedex_core::memory::MemoryPool;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::key_budget::KeyMemory;
@@ -34,6 +35,8 @@ pub struct WriterOptions {
     pub max_upsert_key_bytes: u64,
     /// The memory for the models of vector indexes. A larger model is cached alone.
     pub model_cache_bytes: u64,
+    /// The pool in which the steps of writes are jobs.
+    pub memory: MemoryPool,
 }
 
 impl Default for WriterOptions {
@@ -47,13 +50,15 @@ impl Default for WriterOptions {
             max_upsert_key_bytes: 1 << 30,
             // Two models of 65,536 centroids with 768 dimensions.
             model_cache_bytes: 512 << 20,
+            memory: MemoryPool::default(),
         }
     }
 }
 
 impl WriterOptions {
-    /// Returns options whose writes take about `memory_bytes`. Fragments shrink before parallelism does.
-    pub fn for_memory(memory_bytes: u64) -> Self {
+    /// Returns options whose writes take about `memory_bytes` of `memory`. Fragments shrink before
+    /// parallelism does.
+    pub fn for_memory(memory: &MemoryPool, memory_bytes: u64) -> Self {
         let (defaults, small_write_bytes) = (Self::default(), memory_bytes / 8);
         let total_bytes = (memory_bytes - small_write_bytes) / FRAGMENT_COPY_COUNT;
         let parallelism =
@@ -65,6 +70,7 @@ impl WriterOptions {
             parallelism,
             max_upsert_key_bytes: defaults.max_upsert_key_bytes.min(memory_bytes),
             model_cache_bytes: defaults.model_cache_bytes.min(memory_bytes / 4),
+            memory: memory.clone(),
             ..defaults
         }
     }
@@ -97,7 +103,7 @@ impl WriteLimits {
             decoder_slots: Slots::new(options.parallelism),
             upload_slots: Slots::new(options.parallelism),
             segment_slots: Slots::new(options.parallelism),
-            key_memory: KeyMemory::new(options.max_upsert_key_bytes),
+            key_memory: KeyMemory::new(options.max_upsert_key_bytes, &options.memory),
             filter_memory: SearchMemory::new(&options),
             scan_memory: SearchMemory::new(&options),
             search_threads: Semaphore::new(MAX_SEARCH_COUNT).into(),

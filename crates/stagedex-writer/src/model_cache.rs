@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
+use stagedex_core::memory::run_uncharged;
 use stagedex_core::{FileRef, FileSource, RangeRequest, Result};
 
 const IDLE_TIMEOUT: Duration = Duration::from_hours(1);
@@ -46,10 +47,11 @@ impl FileSource for ModelSource<'_> {
         match requests {
             [(file, range)] if Some(*file) == self.model_file => {
                 file.check_range(range)?;
+                // The refusal of one job must not fail the others that wait for this read.
                 let content = self
                     .cache
                     .0
-                    .try_get_with_by_ref(*file, || self.store.read_file(file));
+                    .try_get_with_by_ref(*file, || run_uncharged(|| self.store.read_file(file)));
                 // The cache would otherwise evict only after several more insertions.
                 self.cache.0.run_pending_tasks();
                 let content = content.map_err(Arc::unwrap_or_clone)?;

@@ -9,10 +9,7 @@ use stagedex_rows::{FieldPath, Omissions, RowReader, convert_to_json, find_field
 use stagedex_table::Manifest;
 
 use crate::key_set::KeyMatch;
-use crate::row_search::find_fragments;
-
-/// Bounds the memory for the stored values of one column.
-const CHECKED_ROW_COUNT: usize = 4096;
+use crate::value_batches::ValueBatches;
 
 /// For each column or struct field, the offsets of the rows of one new fragment that omit it.
 #[derive(Default)]
@@ -82,9 +79,9 @@ pub(crate) fn check_omitted_values(
             .filter(is_omitted)
             .map(|found| found.stored)
             .collect();
-        for addresses in addresses.chunks(CHECKED_ROW_COUNT) {
-            let values =
-                rows.take_rows(&find_fragments(manifest, addresses), addresses, &[name])?;
+        let (mut batches, mut remainder) = (ValueBatches::new(rows, manifest), &*addresses);
+        while !remainder.is_empty() {
+            let (addresses, values) = batches.read_next(&mut remainder, &[name])?;
             if let Some(row) = find_non_null_row(&values[0], &path) {
                 erased_values.push((path.join("."), addresses[row]));
                 break;

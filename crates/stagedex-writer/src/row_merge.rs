@@ -11,9 +11,11 @@ use arrow_select::take::take_record_batch;
 use arrow_select::zip::zip;
 use futures::future::try_join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use stagedex_core::{Error, Key, Result, RowAddress, Schema, split_by_bytes};
+use stagedex_core::{Error, Key, Result, RowAddress, Schema, check_job, split_by_bytes};
 use stagedex_index::KeyColumnBuilder;
-use stagedex_rows::{FieldPath, Input, InputPart, Omissions, PartialRows, RowReader};
+use stagedex_rows::{
+    FieldPath, Input, InputPart, Omissions, PartialRows, RowReader, check_row_size,
+};
 use stagedex_storage::StoreFileSource;
 use stagedex_table::{Manifest, NewRows, Operation};
 use tokio::runtime::Handle;
@@ -24,11 +26,12 @@ use crate::key_budget::KeyBudget;
 use crate::key_set::{KeyMatch, KeySet};
 use crate::omitted_values::OmittedValues;
 use crate::order_column::{OrderColumn, read_order_values};
-use crate::row_search::find_fragments;
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
+use crate::value_batches::{ValueBatches, measure_batch, measure_row};
 
-/// The approximate size of the stored rows that are read at once.
+/// The most that a batch of merged rows takes for repeated rows of the input, and the size of stored
+/// rows that it aims for.
 const BATCH_BYTES: u64 = 8 << 20;
 
 /// The validated input of an update.
@@ -62,6 +65,7 @@ impl WriteTransaction<'_> {
                 let (mut keys, mut omitted_values, mut offset) =
                     (KeyColumnBuilder::default(), OmittedValues::default(), 0);
                 for batch in input.read_partial_rows(&part, &schema)? {
+                    check_job()?;
                     let PartialRows { rows, omissions } = batch?;
                     let key_array = rows.column(schema.find_column(&schema.key)?.0);
                     budget.charge_keys(key_array)?;
@@ -87,8 +91,9 @@ impl WriteTransaction<'_> {
         let order = if_greater
             .zip(order_values)
             .map(|(name, values)| Arc::new(OrderColumn::new(name, values, &keys)));
-        let shared_order = order.clone();
+        let (shared_order, shared_budget) = (order.clone(), key_budget.clone());
         let keys = run_blocking(move || {
+            let _key_budget = shared_budget;
             let check = |key: &Key, ignored, kept| match operation {
                 Operation::Update => check_repeat(&omitted_values, key, ignored, kept),
                 _ => Ok(()),
@@ -130,7 +135,9 @@ impl WriteTransaction<'_> {
         mut matches: Vec<KeyMatch>,
         rows: &mut NewRows,
     ) -> Result<Vec<RowAddress>> {
+        let key_budget = update.key_budget.clone();
         let matches = run_blocking(move || {
+            let _key_budget = key_budget;
             matches.sort_unstable_by_key(|found| (found.input, found.stored));
             Ok(matches)
         })
@@ -170,10 +177,12 @@ impl WriteTransaction<'_> {
                 update.schema.clone(),
                 matches.to_vec(),
             );
+            let key_budget = update.key_budget.clone();
             uploads.push(self.upload_part(
                 encoder,
                 input.work_bytes() + stored_bytes,
                 move |encoder, outputs| {
+                    let _key_budget = &key_budget;
                     encoder.encode_fragments(
                         stored.merge_batches(input.read_partial_rows(&part, &schema)?, &matches),
                         outputs,
@@ -248,53 +257,67 @@ impl StoredRows {
     /// `matches` are in the order of their rows in `batches`.
     fn merge_batches<'a>(
         &'a self,
-        batches: impl Iterator<Item = Result<PartialRows>> + 'a,
+        mut batches: impl Iterator<Item = Result<PartialRows>> + 'a,
         mut matches: &'a [KeyMatch],
     ) -> impl Iterator<Item = Result<PartialRows>> + 'a {
-        let mut end = 0;
-        batches.flat_map(move |batch| {
-            let start = end;
-            end += batch
+        let mut values = ValueBatches::new(&self.reader, &self.manifest);
+        // With the offset of its first row.
+        let mut current: Option<(PartialRows, u32)> = None;
+        let mut merge_next = move || {
+            let mut end = current
                 .as_ref()
-                .map_or(0, |batch| batch.rows.num_rows() as u32);
-            let batch_matches;
-            (batch_matches, matches) =
-                matches.split_at(matches.partition_point(|found| found.input.offset() < end));
-            let error = batch.as_ref().err().cloned().map(Err);
-            let chunks = split_by_bytes(batch_matches, BATCH_BYTES, |found| {
-                estimate_row_bytes(&self.manifest, found)
-            });
-            chunks
-                .map(move |chunk| {
-                    self.merge_values(batch.as_ref().map_err(Clone::clone)?, start, chunk)
-                })
-                .chain(error)
-        })
+                .map_or(0, |(it, start)| start + it.rows.num_rows() as u32);
+            while matches
+                .first()
+                .is_some_and(|found| found.input.offset() >= end)
+            {
+                let missing =
+                    || Error::internal("the input of the update has fewer rows than before");
+                let batch = batches.next().ok_or_else(missing)??;
+                let start = end;
+                end += batch.rows.num_rows() as u32;
+                current = Some((batch, start));
+                check_job()?;
+            }
+            let Some((batch, start)) = current.as_ref().filter(|_| !matches.is_empty()) else {
+                return Ok(None);
+            };
+            let candidates =
+                &matches[..matches.partition_point(|found| found.input.offset() < end)];
+            let rows = self.merge_values(&mut values, batch, *start, candidates)?;
+            matches = &matches[rows.num_rows()..];
+            let omissions = Omissions::new();
+            Ok(Some(PartialRows { rows, omissions }))
+        };
+        std::iter::from_fn(move || merge_next().transpose())
     }
 
+    /// Returns the merged rows of as many of the first `matches` as fit in one batch.
     fn merge_values(
         &self,
+        values: &mut ValueBatches<'_, Arc<StoreFileSource>>,
         batch: &PartialRows,
         first_offset: u32,
         matches: &[KeyMatch],
-    ) -> Result<PartialRows> {
-        let indexes = UInt32Array::from_iter_values(
-            matches
-                .iter()
-                .map(|found| found.input.offset() - first_offset),
-        );
-        let addresses: Vec<_> = matches.iter().map(|found| found.stored).collect();
-        let read_stored = |names: &[&str]| {
-            self.reader.take_rows(
-                &find_fragments(&self.manifest, &addresses),
-                &addresses,
-                names,
-            )
-        };
-        Ok(PartialRows {
-            rows: fill_omitted_values(batch, &indexes, read_stored)?,
-            omissions: Omissions::new(),
-        })
+    ) -> Result<RecordBatch> {
+        let indexes = matches
+            .iter()
+            .map(|found| found.input.offset() - first_offset);
+        let (mut addresses, mut size_bytes) = (Vec::new(), 0);
+        for (found, repeat_bytes) in matches
+            .iter()
+            .zip(iterate_repeat_bytes(&batch.rows, indexes.clone()))
+        {
+            size_bytes += repeat_bytes + estimate_row_bytes(&self.manifest, found);
+            if size_bytes > BATCH_BYTES && !addresses.is_empty() {
+                break;
+            }
+            addresses.push(found.stored);
+        }
+        let (addresses, stored) =
+            values.read_next(&mut &*addresses, &list_omitted_columns(batch))?;
+        let indexes = UInt32Array::from_iter_values(indexes.take(addresses.len()));
+        fill_omitted_values(batch, &indexes, |_| Ok(stored))
     }
 }
 
@@ -306,8 +329,7 @@ pub(crate) fn fill_omitted_values(
 ) -> Result<RecordBatch> {
     let rows = take_record_batch(&batch.rows, indexes).map_err(Error::internal)?;
     let (schema, mut columns, _) = rows.into_parts();
-    let mut names = Vec::from_iter(batch.omissions.keys().map(|path| path[0].as_str()));
-    names.dedup();
+    let names = list_omitted_columns(batch);
     let stored_columns = read_stored(&names)?;
     for (path, is_omitted) in &batch.omissions {
         let name = path[0].as_str();
@@ -316,5 +338,34 @@ pub(crate) fn fill_omitted_values(
         let values = &mut columns[schema.index_of(name).map_err(Error::internal)?];
         *values = keep_stored_values(&is_kept, stored_values, values, &path[1..])?;
     }
-    RecordBatch::try_new(schema, columns).map_err(Error::internal)
+    let rows = RecordBatch::try_new(schema, columns).map_err(Error::internal)?;
+    if check_row_size(measure_batch(&rows)).is_err() {
+        for index in 0..rows.num_rows() as u32 {
+            check_row_size(measure_row(&rows, index))
+                .map_err(|it| it.with_context("after the update"))?;
+        }
+    }
+    Ok(rows)
+}
+
+fn list_omitted_columns(batch: &PartialRows) -> Vec<&str> {
+    let mut names = Vec::from_iter(batch.omissions.keys().map(|path| path[0].as_str()));
+    names.dedup();
+    names
+}
+
+/// For each of the ascending `indexes`, the size of its row in `rows` if it equals the previous one,
+/// and otherwise 0.
+pub(crate) fn iterate_repeat_bytes(
+    rows: &RecordBatch,
+    indexes: impl Iterator<Item = u32>,
+) -> impl Iterator<Item = u64> {
+    let (mut previous_index, mut row_bytes) = (None, None);
+    indexes.map(move |index| {
+        if previous_index.replace(index) != Some(index) {
+            row_bytes = None;
+            return 0;
+        }
+        *row_bytes.get_or_insert_with(|| measure_row(rows, index))
+    })
 }

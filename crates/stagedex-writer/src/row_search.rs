@@ -18,11 +18,11 @@ use crate::key_set::{KeyMatch, KeySet};
 use crate::order_column::OrderColumn;
 use crate::run_blocking;
 use crate::transaction::WriteTransaction;
+use crate::value_batches::ValueBatches;
 
 const ROW_NANOSECONDS: f64 = 10.0;
 /// A filter with other tests may list this many keys whose rows are read one by one.
 const MAX_FILTER_KEY_COUNT: usize = 64;
-const TESTED_ROW_COUNT: usize = 4096;
 /// An estimate of the peak memory of parsing, for each byte of a filter.
 const FILTER_BYTES_FACTOR: u64 = 128;
 
@@ -54,7 +54,7 @@ impl WriteTransaction<'_> {
             self.limits.options.parallelism,
         );
         let permit = self.limits.search_threads.clone().acquire_owned().await;
-        run_blocking(move || {
+        let step = run_blocking(move || {
             let _permit = permit;
             search(&RowSearch {
                 manifest: &manifest,
@@ -66,8 +66,8 @@ impl WriteTransaction<'_> {
                 cache,
                 key_cache,
             })
-        })
-        .await
+        });
+        self.limits.run_job_once(step).await
     }
 
     /// Returns the rows that match the filter `text` in the fragments of `manifest` from `first_id`
@@ -82,11 +82,11 @@ impl WriteTransaction<'_> {
         let filter_permit = self.limits.filter_memory.reserve_bytes(filter_bytes).await;
         let (text, version) = (text.to_owned(), manifest.clone());
         // The permits move with the work, which continues if the request is dropped.
-        let (filter, keys, filter_permit) = run_blocking(move || {
+        let parse = run_blocking(move || {
             let (filter, keys) = parse_filter(&text, &version)?;
             Ok((filter, keys, filter_permit))
-        })
-        .await?;
+        });
+        let (filter, keys, filter_permit) = self.limits.run_job_once(parse).await?;
         let scan_bytes = match keys {
             Some(_) => 0,
             None if list_searched_keys(&filter, manifest).is_some() => 0,
@@ -268,17 +268,18 @@ impl RowSearch<'_> {
         let schema = Arc::new(self.manifest.schema.merge_types(schema)?);
         let rows = RowReader::new(schema, self.files, self.cache.clone());
         let addresses = Vec::from_iter(matches.iter().map(|found| found.stored));
-        let stored = rows.take_rows(
-            &find_fragments(self.manifest, &addresses),
-            &addresses,
-            &[&order.name],
-        )?;
-        let (is_greater, mut indexes) = (order.compare_with(&stored[0])?, 0..);
-        let is_skipped = |found: &mut KeyMatch| {
-            indexes
-                .next()
-                .is_some_and(|index| !is_greater(found.input, index))
-        };
+        let (mut batches, mut remainder) = (ValueBatches::new(&rows, self.manifest), &*addresses);
+        let mut are_greater = Vec::with_capacity(matches.len());
+        while !remainder.is_empty() {
+            let (batch, stored) = batches.read_next(&mut remainder, &[&order.name])?;
+            let is_greater = order.compare_with(&stored[0])?;
+            let pairs = matches[are_greater.len()..][..batch.len()]
+                .iter()
+                .enumerate();
+            are_greater.extend(pairs.map(|(index, found)| is_greater(found.input, index)));
+        }
+        let mut are_greater = are_greater.into_iter();
+        let is_skipped = |_: &mut KeyMatch| are_greater.next() == Some(false);
         Ok(matches.extract_if(.., is_skipped).collect())
     }
 
@@ -299,12 +300,10 @@ impl RowSearch<'_> {
         let names = Vec::from_iter(BTreeSet::from_iter(keyed.flat_map(|it| it.0.columns())));
         let mut results = vec![RowOffsets::new(); filters.len()];
         // A key may have any number of rows.
-        for addresses in addresses.chunks(TESTED_ROW_COUNT) {
-            let arrays = (self.rows).take_rows(
-                &find_fragments(self.manifest, addresses),
-                addresses,
-                &names,
-            )?;
+        let (mut batches, mut remainder) =
+            (ValueBatches::new(&self.rows, self.manifest), &*addresses);
+        while !remainder.is_empty() {
+            let (addresses, arrays) = batches.read_next(&mut remainder, &names)?;
             let get_array = |name| arrays[names.partition_point(|it| *it < name)].clone();
             for index in (0..filters.len()).filter(|&it| key_lists[it].is_some()) {
                 let arrays = Vec::from_iter(filters[index].columns().into_iter().map(get_array));

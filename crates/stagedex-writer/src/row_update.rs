@@ -233,8 +233,10 @@ impl WriteTransaction<'_> {
                     update.order.clone(),
                     update.schema.clone(),
                 );
+                let key_budget = update.key_budget.clone();
                 let (rows, matches) = self
                     .search_rows(manifest, first_id, move |search| {
+                        let _key_budget = key_budget;
                         let mut matches = search.match_keys(&keys)?;
                         if let Some(order) = order {
                             search.extract_skipped_matches(&mut matches, &order, &schema)?;

@@ -79,11 +79,11 @@ impl WriteTransaction<'_> {
                 .map(|file| file.size_bytes)
                 .sum::<u64>()
         };
-        let job = SegmentJob {
+        let create_job = || SegmentJob {
             spec: index.spec.clone(),
             schema: rows.schema.clone(),
             rows: RowSpace::new(rows.fragments.to_vec()),
-            content: rows.content,
+            content: rows.content.clone(),
             base_segment: index
                 .iterate_base_segments()
                 .max_by_key(count_bytes)
@@ -94,14 +94,18 @@ impl WriteTransaction<'_> {
             models: self.writer.models.clone(),
             path_prefix: self.create_unique_path("segment"),
         };
-        let slot = self
-            .limits
-            .segment_slots
-            .acquire_slot(input_bytes, thread_count)
-            .await;
-        let (mut build, uploads) = slot.run_work(move || job.encode_files()).await?;
-        let _slot = slot.keep_for_upload();
-        try_join_all(uploads.into_iter().map(|file| self.upload_file(file))).await?;
+        let start_attempt = || {
+            let job = create_job();
+            async move {
+                let slots = &self.limits.segment_slots;
+                let slot = slots.acquire_slot(input_bytes, thread_count).await;
+                let (build, uploads) = slot.run_work(move || job.encode_files()).await?;
+                let _slot = slot.keep_for_upload();
+                try_join_all(uploads.into_iter().map(|file| self.upload_file(file))).await?;
+                Ok(build)
+            }
+        };
+        let mut build = self.limits.run_job(start_attempt).await?;
         // A higher shard count could make this index the one that assigns the fragments.
         let shard_index = rows
             .shard_index

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use stagedex_core::thread_priority::lower_thread_priority;
-use stagedex_core::{Error, Result};
+use stagedex_core::{Error, Result, inherit_job};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::jobs::bind_work;
 use crate::run_blocking;
 
 /// Work on at most this many bytes does not queue behind bulk loads, and has normal priority.
@@ -61,7 +62,7 @@ impl Slot {
             return run_blocking(work).await;
         }
         // A thread cannot raise its priority again, so one of a pool cannot be used.
-        let (sender, receiver) = oneshot::channel();
+        let ((sender, receiver), (work, _guard)) = (oneshot::channel(), bind_work(work));
         let thread = std::thread::Builder::new()
             .name("bulk-write".into())
             .spawn(move || {
@@ -79,5 +80,7 @@ pub(crate) fn run_in_pool<T: Send>(
     work: impl FnOnce() -> Result<T> + Send,
 ) -> Result<T> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count as usize);
-    pool.build().map_err(Error::internal)?.install(work)
+    pool.build()
+        .map_err(Error::internal)?
+        .install(inherit_job(work))
 }

@@ -268,10 +268,11 @@ pub(super) fn group_runs(
     batches
 }
 
-/// Halves a batch until the text pages of each piece, but for each column's largest, are of
-/// bounded size. [`group_runs`] knows only the mean size of a row.
+/// Halves a batch until the pages of text and of nested values of each piece, but for each column's
+/// largest, are of bounded size. [`group_runs`] knows only the mean size of a row.
 pub(super) fn split_large_batch(
     mut runs: Vec<Range<u32>>,
+    fragment: &Fragment,
     footer: &FragmentFooter,
     columns: &[SelectedColumn<'_>],
 ) -> Vec<Vec<Range<u32>>> {
@@ -291,7 +292,30 @@ pub(super) fn split_large_batch(
         });
         total_bytes - max_bytes
     };
-    if text_columns.map(count_bytes).sum::<u64>() <= 2 * MAX_BATCH_BYTES {
+    let count_generic_bytes = |column: &SelectedColumn<'_>| {
+        let column_bytes = fragment.column_bytes.get(column.schema_index);
+        column_bytes.filter(|&&bytes| bytes > 2 * MAX_BATCH_BYTES)?;
+        let index = footer.layout.find_column(column.definition)?;
+        let parquet = footer
+            .parquet
+            .as_ref()
+            .filter(|_| footer.layout.columns[index].plain.is_none())?;
+        let (mut total_bytes, mut max_bytes) = (0, 0);
+        locate_pages(
+            parquet,
+            index,
+            &select_rows(&runs, fragment),
+            |page, _, _| {
+                total_bytes += page.end - page.start;
+                max_bytes = max_bytes.max(page.end - page.start);
+            },
+        );
+        Some(total_bytes - max_bytes)
+    };
+    let sizes = text_columns
+        .map(count_bytes)
+        .chain(columns.iter().filter_map(count_generic_bytes));
+    if matches!(&runs[..], [run] if run.len() == 1) || sizes.sum::<u64>() <= 2 * MAX_BATCH_BYTES {
         return vec![runs];
     }
     let second_half = match &mut runs[..] {
@@ -303,6 +327,6 @@ pub(super) fn split_large_batch(
     };
     let halves = [runs, second_half].into_iter();
     halves
-        .flat_map(|half| split_large_batch(half, footer, columns))
+        .flat_map(|half| split_large_batch(half, fragment, footer, columns))
         .collect()
 }

@@ -17,6 +17,7 @@ use super::read_plan::{
     MAX_BATCH_BYTES, SelectedColumn, Window, estimate_row_bytes, group_runs, split_large_batch,
 };
 use super::{FragmentCache, FragmentMetadata};
+use crate::measure_array;
 
 /// The bytes that one round of requests fetches, give or take one batch.
 const WINDOW_BYTES: u64 = 16 << 20;
@@ -129,12 +130,23 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
         addresses: &[RowAddress],
         columns: &[&str],
     ) -> Result<Vec<ArrayRef>> {
+        let arrays = self.take_limited_rows(fragments, addresses, columns, None)?;
+        Ok(arrays.expect("no limit is exceeded"))
+    }
+
+    /// Like [`Self::take_rows`], but stops and returns `None` once the decoded values of the distinct
+    /// rows exceed `max_bytes`.
+    pub fn take_limited_rows(
+        &self,
+        fragments: &[Arc<Fragment>],
+        addresses: &[RowAddress],
+        columns: &[&str],
+        max_bytes: Option<u64>,
+    ) -> Result<Option<Vec<ArrayRef>>> {
         let columns = self.select_columns(columns)?;
         if addresses.is_empty() || columns.is_empty() {
-            return Ok(columns
-                .iter()
-                .map(|c| new_empty_array(&c.data_type))
-                .collect());
+            let arrays = columns.iter().map(|c| new_empty_array(&c.data_type));
+            return Ok(Some(arrays.collect()));
         }
         let mut sorted = addresses.to_vec();
         sorted.sort_unstable();
@@ -144,18 +156,31 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
         let selections = selections.collect::<Result<Vec<_>>>()?;
 
         let mut batches: Vec<RowBatch> = Vec::new();
-        self.fetch_windows(&selections, &columns, DeletedRows::Include, &mut |window| {
-            decode_window(&window, &columns, &mut |mut batch| {
-                // Copying the strings releases the pages around them.
-                for array in &mut batch.columns {
-                    if let Some(strings) = array.as_string_view_opt() {
-                        *array = Arc::new(strings.gc());
+        let mut free_bytes = max_bytes;
+        let result =
+            self.fetch_windows(&selections, &columns, DeletedRows::Include, &mut |window| {
+                decode_window(&window, &columns, &mut |mut batch| {
+                    if let Some(bytes) = free_bytes {
+                        free_bytes = bytes
+                            .checked_sub(batch.columns.iter().map(|it| measure_array(it)).sum());
+                        free_bytes.ok_or_else(|| {
+                            Error::new(ErrorKind::Cancelled, "the rows exceed max_bytes")
+                        })?;
                     }
-                }
-                batches.push(batch);
-                stagedex_core::memory::check_growth()
-            })
-        })?;
+                    // Copying the strings releases the pages around them.
+                    for array in &mut batch.columns {
+                        if let Some(strings) = array.as_string_view_opt() {
+                            *array = Arc::new(strings.gc());
+                        }
+                    }
+                    batches.push(batch);
+                    stagedex_core::memory::check_growth()
+                })
+            });
+        if max_bytes.is_some() && free_bytes.is_none() {
+            return Ok(None);
+        }
+        result?;
 
         let locate = |address: &RowAddress| {
             let index = batches.partition_point(|batch| batch.addresses[0] <= *address) - 1;
@@ -176,7 +201,10 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
             };
             array.map_err(Error::internal)
         };
-        (0..columns.len()).map(assemble_column).collect()
+        (0..columns.len())
+            .map(assemble_column)
+            .collect::<Result<_>>()
+            .map(Some)
     }
 
     fn select_columns(&self, names: &[&str]) -> Result<Vec<SelectedColumn<'_>>> {
@@ -202,6 +230,7 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
     ) -> Result<()> {
         let create_window = || Window::new(columns.len(), self.coalescing_gap_bytes);
         let mut fetch = |window: Window<'a>| {
+            stagedex_core::check_job()?;
             let buffers = self.files.read_ranges(&window.requests)?;
             consume((window, buffers))
         };
@@ -222,7 +251,9 @@ impl<F: Deref<Target: FileSource> + Send + Sync, M: FragmentMetadata> RowReader<
                     None => runs.clone(),
                 };
                 let batches = group_runs(runs, fragment, columns).into_iter();
-                for runs in batches.flat_map(|runs| split_large_batch(runs, &footer, columns)) {
+                for runs in
+                    batches.flat_map(|runs| split_large_batch(runs, fragment, &footer, columns))
+                {
                     window.add_batch(fragment, &footer, runs, columns)?;
                     if window.request_bytes >= self.window_bytes
                         || window.batches.len() >= WINDOW_BATCH_COUNT

@@ -95,7 +95,8 @@ pub(super) fn exclude_rows(
     }))
 }
 
-pub(super) fn check_row_size(bytes: u64) -> Result<()> {
+/// Fails if a row of `bytes` exceeds the limit.
+pub fn check_row_size(bytes: u64) -> Result<()> {
     if bytes > MAX_ROW_BYTES {
         let message = format!("the row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
         return Err(Error::new(ErrorKind::TooLarge, message));

@@ -59,7 +59,7 @@ mod value_errors;
 mod vectors;
 mod widening;
 
-pub use batches::InputPart;
+pub use batches::{InputPart, check_row_size};
 pub(crate) use conversion::convert_values;
 pub use declared_schema::{declare_schema, parse_column_type};
 pub use descriptor::Input;

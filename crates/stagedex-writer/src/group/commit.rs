@@ -11,7 +11,7 @@ use stagedex_table::{
     OpenTransaction, Rejection, RowUpdate, TableCommand, TableRequest, TableResponse, WriteDetails,
 };
 
-use super::decoding::{Action, DecodedWrite, measure_batch};
+use super::decoding::{Action, DecodedWrite};
 use super::evaluation::{GroupEffect, evaluate_writes};
 use super::isolation::find_failing_writes;
 use super::lookup_merges::LookupMerges;
@@ -21,6 +21,7 @@ use crate::deletion_files::MatchedRows;
 use crate::slots::SMALL_INPUT_BYTES;
 use crate::small_write::GroupOutcome;
 use crate::transaction::WriteTransaction;
+use crate::value_batches::measure_batch;
 use crate::{Writer, run_blocking};
 
 /// Sends `command` to the leader of the owner's own term, whose successor fences it.
@@ -335,16 +336,15 @@ impl<'a> GroupCommit<'a> {
                 let encoder = transaction.create_encoder(&manifest.schema, &targets, 0, None);
                 // Many clients wait for a group, so it never queues behind a bulk load.
                 let size_bytes = SMALL_INPUT_BYTES.min(batches.iter().map(measure_batch).sum());
-                let batches = batches.clone().into_iter();
-                let batches = batches.map(|rows| {
-                    Ok(PartialRows {
-                        rows,
-                        omissions: Omissions::new(),
-                    })
-                });
-                let upload = transaction.upload_part(encoder, size_bytes, |encoder, outputs| {
-                    encoder.encode_fragments(batches, outputs)
-                });
+                let shared_batches = batches.clone();
+                let upload =
+                    transaction.upload_part(encoder, size_bytes, move |encoder, outputs| {
+                        let batches = shared_batches.iter().cloned().map(|rows| {
+                            let omissions = Omissions::new();
+                            Ok(PartialRows { rows, omissions })
+                        });
+                        encoder.encode_fragments(batches, outputs)
+                    });
                 upload.await?.rows
             }
         };

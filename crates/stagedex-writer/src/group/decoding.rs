@@ -6,9 +6,7 @@ use arrow_array::RecordBatch;
 use arrow_select::concat::concat_batches;
 use stagedex_core::{Error, ErrorKind, Key, Result, Schema};
 use stagedex_index::{KeyColumn, KeyColumnBuilder};
-use stagedex_rows::{
-    Input, InputFormat, Omissions, PartialRows, create_arrow_schema, measure_array,
-};
+use stagedex_rows::{Input, InputFormat, Omissions, PartialRows, create_arrow_schema};
 use stagedex_scalar::Filter;
 use stagedex_table::{Manifest, Operation};
 
@@ -18,6 +16,7 @@ use crate::order_column::{OrderColumn, extract_order_values};
 use crate::row_merge::check_repeat;
 use crate::row_search::{count_column_bytes, list_searched_keys, parse_filter};
 use crate::small_write::{GroupOutcome, SmallWrite, WriteContent, compute_schema_fingerprint};
+use crate::value_batches::measure_batch;
 
 /// The limit on the decoded rows of one write, and on the stored values that it reads.
 pub(super) const MAX_WRITE_BYTES: u64 = 4 << 20;
@@ -58,10 +57,6 @@ impl Action {
             Self::Append(..) | Self::DeleteMatches(_) => &[],
         }
     }
-}
-
-pub(super) fn measure_batch(batch: &RecordBatch) -> u64 {
-    batch.columns().iter().map(|it| measure_array(it)).sum()
 }
 
 pub(super) fn check_write_size(row_count: usize, size_bytes: u64) -> Result<()> {

@@ -8,15 +8,14 @@ use arrow_select::interleave::{interleave, interleave_record_batch};
 use roaring::RoaringBitmap;
 use stagedex_core::{Error, Key, Result, RowAddress, Schema};
 
-use super::decoding::{
-    Action, DecodedWrite, EditRows, MAX_GROUP_BYTES, check_write_size, measure_batch,
-};
+use super::decoding::{Action, DecodedWrite, EditRows, MAX_GROUP_BYTES, check_write_size};
 use super::member::Decision;
 use super::stored_rows::StoredRows;
 use crate::deletion_files::{RowOffsets, contains_row, insert_row};
 use crate::omitted_values::find_non_null_row;
 use crate::order_column::{compare_order_values, find_order_column};
-use crate::row_merge::fill_omitted_values;
+use crate::row_merge::{fill_omitted_values, iterate_repeat_bytes};
+use crate::value_batches::measure_batch;
 
 /// The rows of each batch that the fragment's encoder receives.
 const BATCH_ROW_COUNT: usize = 2048;
@@ -161,10 +160,10 @@ impl<'a> Evaluation<'a> {
         if pairs.is_empty() {
             return Ok(0);
         }
-        let input = &edit.batch.rows;
-        let row_bytes = measure_batch(input) / input.num_rows() as u64;
-        check_write_size(pairs.len(), pairs.len() as u64 * row_bytes)?;
         pairs.sort_by_key(|pair| pair.input);
+        let repeats =
+            iterate_repeat_bytes(&edit.batch.rows, pairs.iter().map(|it| it.input.offset()));
+        check_write_size(pairs.len(), repeats.sum())?;
         let indexes = UInt32Array::from_iter_values(pairs.iter().map(|it| it.input.offset()));
         let merged = fill_omitted_values(&edit.batch, &indexes, |names| {
             names
@@ -172,7 +171,10 @@ impl<'a> Evaluation<'a> {
                 .map(|name| self.read_values(name, &pairs))
                 .collect()
         })?;
-        self.merged_bytes += measure_batch(&merged);
+        let merged_bytes = measure_batch(&merged);
+        // The input and the stored values may each have the size of a write.
+        check_write_size(0, merged_bytes / 2)?;
+        self.merged_bytes += merged_bytes;
         for (offset, pair) in pairs.iter().enumerate() {
             self.replace_row(pair.current, offset);
         }

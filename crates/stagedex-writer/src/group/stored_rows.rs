@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::{Array, ArrayRef};
 use futures::future::try_join_all;
-use stagedex_core::{Error, Key, Result, RowAddress};
+use stagedex_core::{Error, ErrorKind, Key, Result, RowAddress};
 use stagedex_table::Manifest;
 
 use super::decoding::{
@@ -16,6 +16,9 @@ use crate::deletion_files::RowOffsets;
 use crate::key_set::KeySet;
 use crate::row_search::{RowSearch, find_fragments};
 use crate::transaction::WriteTransaction;
+
+/// The plan knows only the mean size of a value. A group whose values exceed this is halved.
+const MAX_READ_BYTES: u64 = 2 * MAX_GROUP_BYTES;
 
 /// By the index of a column in the schema.
 type ColumnRows = BTreeMap<usize, BTreeSet<RowAddress>>;
@@ -54,11 +57,17 @@ impl StoredRows {
             transaction.search_rows(manifest, 0, move |search| {
                 let get_name = |&index: &usize| search.manifest.schema.columns[index].name.as_str();
                 let names = Vec::from_iter(indexes.iter().map(get_name));
-                let arrays = search.rows.take_rows(
+                let arrays = search.rows.take_limited_rows(
                     &find_fragments(search.manifest, &rows),
                     &rows,
                     &names,
+                    Some(MAX_READ_BYTES),
                 )?;
+                let arrays = arrays.ok_or_else(|| {
+                    let message =
+                        format!("the stored values of a group exceed {MAX_READ_BYTES} bytes");
+                    Error::new(ErrorKind::TooLarge, message)
+                })?;
                 let columns = arrays.into_iter().map(|values| (rows.clone(), values));
                 Ok(Vec::from_iter(indexes.into_iter().zip(columns)))
             })

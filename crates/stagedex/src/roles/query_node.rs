@@ -106,9 +106,10 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
     server.set_query_log(query_log.clone());
     transport.register_metrics(server.registry_mut());
     server.limit_body_memory(engine.memory(), memory.working_bytes);
-    let writer = WriterOptions::for_memory(write_bytes);
+    let writer = WriterOptions::for_memory(engine.memory(), write_bytes);
     // Writes may borrow a quarter of a cache that is half empty. Loads can fill the other quarter.
     let (spare_bytes, monitored_engine) = (memory.cache.memory_bytes / 4, engine.clone());
+    let spare_writer = WriterOptions::for_memory(engine.memory(), spare_bytes);
     let has_spare_memory = move || {
         let used_bytes = monitored_engine.get_cache_statistics().memory_bytes;
         spare_bytes > write_bytes && used_bytes <= 2 * spare_bytes
@@ -123,7 +124,7 @@ pub(crate) async fn run(args: QueryNodeArgs) -> Result<()> {
         writer,
         args.api.max_body_size.as_u64(),
     )
-    .with_spare_memory(WriterOptions::for_memory(spare_bytes), has_spare_memory)
+    .with_spare_memory(spare_writer, has_spare_memory)
     .into_router(server.registry_mut())
     .merge(internal_routes);
     let has_left = CancellationToken::new();
