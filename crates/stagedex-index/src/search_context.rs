@@ -165,6 +165,6 @@ impl SearchContext for MemoryContext<'_> {
     }
 
     fn check_cancellation(&self) -> Result<()> {
-        Ok(())
+        stagedex_core::check_job()
     }
 }
