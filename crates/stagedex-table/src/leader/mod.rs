@@ -225,6 +225,10 @@ impl Leader {
     pub async fn handle_request(&self, request: TableRequest) -> Result<TableResponse> {
         let TableRequest { table, command } = request;
         let handle = match &command {
+            // A probe, which must not wait for a swap.
+            TableCommand::Pin(versions) if versions.is_empty() => {
+                return self.context.check_active().map(|()| TableResponse::Pin);
+            }
             TableCommand::Open { request, .. } if request.operation == Operation::Create => {
                 validate_table_name(&table)?;
                 self.start_committer(&table)?

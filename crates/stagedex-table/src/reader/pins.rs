@@ -12,9 +12,11 @@
 //! store. Such a node asks the leader to write the pin, and gets its lease in the same way.
 //!
 //! Conversely, pins without a gap win every swap against a commit, which first writes its manifest. So
-//! after a swap that has pinned, a node asks the leader first, and swaps only if that does not answer.
+//! after a swap that has pinned, a node asks the leader first. It swaps as soon as that misses a probe,
+//! which needs no swap, and otherwise after a few seconds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +34,12 @@ const MAX_ATTEMPT_COUNT: usize = 256;
 /// A pin waits at least this long for each response, and repeats a lost request only then.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pins do not wait for a leader that takes longer to answer a probe.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// They wait this long for one that answers, or for [`LEADER_ROUND_TRIP_COUNT`] requests to the store.
+const MIN_LEADER_WAIT: Duration = Duration::from_secs(3);
+/// The batch that is in flight, and the next one after a lost race.
+const LEADER_ROUND_TRIP_COUNT: u32 = 8;
 
 /// Set once the process can send requests to the leader.
 pub(super) type SharedLeader = Arc<OnceLock<TransactionClient>>;
@@ -54,8 +62,10 @@ struct Leases {
     last_observation: Option<(u64, Duration)>,
     /// The duration of the last read of the head.
     read_latency: Duration,
-    /// Set while the last request to the leader has failed.
-    is_leader_unreachable: bool,
+    /// When the first probe of the leader since its last answer was sent.
+    probe_time: Option<Duration>,
+    /// When the first renewal since the last pin began to wait for the leader. A query may end sooner.
+    wait_time: Option<Duration>,
 }
 
 impl Leases {
@@ -80,6 +90,8 @@ pub(super) struct Pins {
     leader: SharedLeader,
     /// Held during a request to the leader.
     leader_request: Arc<tokio::sync::Mutex<()>>,
+    /// Held during a probe of the leader.
+    leader_probe: Arc<tokio::sync::Mutex<()>>,
     leases: Mutex<Leases>,
     /// Held during a renewal, so that concurrent queries share one swap.
     renewal: tokio::sync::Mutex<()>,
@@ -102,6 +114,7 @@ impl Pins {
             metadata,
             leader,
             leader_request: Arc::default(),
+            leader_probe: Arc::default(),
             leases: Mutex::default(),
             renewal: tokio::sync::Mutex::default(),
             waiting_versions: Mutex::default(),
@@ -190,25 +203,23 @@ impl Pins {
             self.observe_head(&stored.head, start_time);
             let unpinned = self.list_unpinned(&stored.head, &records);
             if unpinned.iter().all(|record| record.id != version) {
+                self.leases.lock().wait_time = None;
                 return Ok(());
             }
             let head = &stored.head;
             let follows_pins = head.pins.values().any(|&pin| pin == head.sequence);
-            let is_leader_unreachable = self.leases.lock().is_leader_unreachable;
             if follows_pins
-                && !is_leader_unreachable
                 && !std::mem::replace(&mut has_asked_leader, true)
-                && self.send_pins(&unpinned).await
+                && self.wait_for_leader(&unpinned).await
             {
                 continue;
             }
-            let is_pinned = self.pin_versions(&stored, &unpinned).await?;
-            // The first swap may have lost to the same pin of another process.
-            if is_leader_unreachable || !is_pinned && attempt_index > 0 {
-                self.request_pins(unpinned);
-            }
-            if is_pinned {
+            if self.pin_versions(&stored, &unpinned).await? {
                 return Ok(());
+            }
+            // The first swap may have lost to the same pin of another process.
+            if attempt_index > 0 {
+                self.request_pins(unpinned);
             }
             // The random delay desynchronizes this pin from the swaps that it lost to.
             self.back_off(read_duration).await;
@@ -248,9 +259,45 @@ impl Pins {
         let versions = records.iter().map(|record| record.id).collect();
         let request = leader.pin_versions(&self.metadata.table, versions);
         let response = self.environment().timeout(LEADER_TIMEOUT, request).await;
-        let is_pinned = matches!(response, Some(Ok(())));
-        self.leases.lock().is_leader_unreachable = !is_pinned;
-        is_pinned
+        matches!(response, Some(Ok(())))
+    }
+
+    /// Returns whether the leader has pinned `records`. It gives up on one that is silent or slow.
+    async fn wait_for_leader(self: &Arc<Self>, records: &[VersionRecord]) -> bool {
+        let (environment, mut request) = (self.environment(), pin!(self.send_pins(records)));
+        loop {
+            self.probe_leader();
+            {
+                let (mut leases, now) = (self.leases.lock(), environment.now());
+                let max_wait = MIN_LEADER_WAIT.max(leases.read_latency * LEADER_ROUND_TRIP_COUNT);
+                if now >= *leases.wait_time.get_or_insert(now) + max_wait
+                    || leases
+                        .probe_time
+                        .is_some_and(|time| now >= time + PROBE_TIMEOUT)
+                {
+                    return false;
+                }
+            }
+            if let Some(is_pinned) = environment.timeout(PROBE_TIMEOUT, &mut request).await {
+                self.leases.lock().wait_time = None;
+                return is_pinned;
+            }
+        }
+    }
+
+    /// Sends a request without versions in the background, unless one is in flight.
+    fn probe_leader(self: &Arc<Self>) {
+        let Ok(guard) = self.leader_probe.clone().try_lock_owned() else {
+            return;
+        };
+        let (pins, now) = (self.clone(), self.environment().now());
+        self.leases.lock().probe_time.get_or_insert(now);
+        self.environment().spawn(Box::pin(async move {
+            if pins.send_pins(&[]).await {
+                pins.leases.lock().probe_time = None;
+            }
+            drop(guard);
+        }));
     }
 
     /// Runs [`Self::send_pins`] in the background, unless such a request is in flight.
@@ -290,6 +337,7 @@ impl Pins {
             return Ok(false);
         };
         let mut leases = self.leases.lock();
+        leases.wait_time = None;
         for &record in records {
             leases
                 .extend_lease(record.id.serial(), start_time, duration)

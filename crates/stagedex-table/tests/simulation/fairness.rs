@@ -76,20 +76,42 @@ fn appends_commit_while_many_nodes_pin_old_versions() {
 }
 
 #[test]
-fn pins_wait_once_for_a_paused_leader() {
+fn queries_with_short_timeouts_pin_while_the_leader_is_paused() {
     run_scenario(async |cluster| {
         for _ in 0..10 {
             cluster.append_rows(1).await;
         }
         cluster.get_coordinator().node.pause();
-        let (start_time, (_, reader)) = (cluster.simulation.now(), cluster.start_reader());
+        let (_, reader) = cluster.start_reader();
         reader.set_leader(cluster.client.clone());
         for number in 2..10 {
-            let lease = reader.resolve_version(TABLE, ReadTarget::Exact(number), MINUTE);
+            let lease = reader.resolve_version(TABLE, ReadTarget::Exact(number), SECOND / 2);
             lease.await.unwrap();
         }
-        assert!(cluster.simulation.now() - start_time < SECOND * 12);
         cluster.get_coordinator().node.resume();
+    });
+}
+
+#[test]
+fn repeats_of_a_query_share_their_wait_for_a_leader_without_the_store() {
+    run_scenario(async |cluster| {
+        for _ in 0..10 {
+            cluster.append_rows(1).await;
+        }
+        let (store, leader_id) = (
+            cluster.simulation.object_store(),
+            cluster.get_coordinator().node.id(),
+        );
+        let _rule = store.add_persistent_rule(Fault::DropRequest, move |it| it.node == leader_id);
+        let (_, reader) = cluster.start_reader();
+        reader.set_leader(cluster.client.clone());
+        for number in 2..10 {
+            let start_time = cluster.simulation.now();
+            let lease = || reader.resolve_version(TABLE, ReadTarget::Exact(number), SECOND);
+            while lease().await.is_err() {
+                assert!(cluster.simulation.now() - start_time < SECOND * 5);
+            }
+        }
     });
 }
 
