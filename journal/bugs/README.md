@@ -197,12 +197,12 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M21 | Long keys are outside a query node's budgets | Fixed | [1](m21-keys-of-a-result.md), [2](m21-loading-long-keys.md), [pool](../memory-pool.md) |
 | M22 | One folded phrase exceeds a query node's memory limit | Fixed | [1](m22-matches-of-a-folded-phrase.md) |
 | M23 | The n-grams of a long word with a symbol exceed the memory limit | Fixed | [1](m23-ngrams-of-a-word-with-a-symbol.md) |
-| M24 | Han text without separators exceeds a worker's memory limit | Partly fixed | [1](m24-chinese-without-separators.md), [2](m11-long-rows-by-real-bytes.md) |
+| M24 | Han text without separators exceeds a worker's memory limit | Fixed | [1](m24-chinese-without-separators.md), [2](m11-long-rows-by-real-bytes.md), [3](m102-writes-outside-the-pool.md) |
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
 | M101 | Queries allocate outside the pool | Fixed | [1](m101-queries-outside-the-pool.md) |
-| M102 | Writes are outside the pool | Open | |
-| M103 | Work outlives its request | Partly fixed | [1](m103-wide-csv-blocks-writes.md), [2](m103-queries-after-their-timeout.md) |
+| M102 | Writes are outside the pool | Fixed | [1](m102-writes-outside-the-pool.md) |
+| M103 | Work outlives its request | Fixed | [1](m103-wide-csv-blocks-writes.md), [2](m103-queries-after-their-timeout.md), [3](m102-writes-outside-the-pool.md) |
 | M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
 | H2 | The fleet of the moment decides what an index is | Fixed | [1](h2-absent-nodes-lower-the-shard-count.md), [2](h2-fleet-decides-the-model.md) |

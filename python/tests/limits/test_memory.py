@@ -744,3 +744,9 @@ def test_response_that_barely_fits_stays_within_the_limit(testbed, small_node):
     response = small_node.send_query(**query)
     assert_within_memory_limit(small_node)
     assert response.status in (200, 413)
+
+
+def test_append_of_a_long_chinese_row_stays_within_the_limit(small_node):
+    small_node.create_table([{"id": 0, "body": "a"}], TextIndex("body", tokenizer="chinese"))
+    small_node.send_post("append", create_han_row(28, 3000), timeout=60)
+    assert_within_memory_limit(small_node, 5)

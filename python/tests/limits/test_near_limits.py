@@ -43,14 +43,6 @@ MAX_RETAINED_BYTES = 32 << 20
 # These load shards and watch the resident size, also without a request.
 BACKGROUND_THREAD_NAMES = ("load", "store-read", "stagedex")
 CLOCK_TICKS_PER_SECOND = 100
-# `known_issues/test_request_limits_issues.py` sends these.
-KNOWN_ISSUE_REQUESTS = {
-    "append of expanding text",
-    "append of han text",
-    "delete by column pairs",
-    "delete by long patterns",
-    "update of a repeated key",
-}
 
 
 class WorkMeter:
@@ -342,9 +334,7 @@ def prepare_requests(testbed):
 def test_requests_near_their_limits_stay_within_memory_and_end_with_their_client(testbed):
     nodes, requests = prepare_requests(testbed)
     expected = run_probes(nodes[0])
-    assert (
-        list_violations(nodes, [it for it in requests if it[0] not in KNOWN_ISSUE_REQUESTS]) == []
-    )
+    assert list_violations(nodes, requests) == []
     assert run_probes(nodes[0]) == expected
     for node in nodes:
         assert poll_until(lambda node=node: measure_working_bytes(node) <= MAX_RETAINED_BYTES, 300)

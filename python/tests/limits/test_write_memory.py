@@ -62,8 +62,12 @@ def test_writes_of_the_long_rows_of_uneven_files_stay_within_the_memory_limit(te
 def test_update_cannot_grow_a_row_past_the_limit_of_its_size(testbed):
     node, text = testbed.start_coordinator(), create_text(20 << 20)
     table = node.create_table([{"id": 0, "first": "a", "second": "b"}], auto_index=False)
-    node.send_post("update", pa.table({"id": [0], "first": [text]}), timeout=WRITE_TIMEOUT).require_success()
-    response = node.send_post("update", pa.table({"id": [0], "second": [text]}), timeout=WRITE_TIMEOUT)
+    node.send_post(
+        "update", pa.table({"id": [0], "first": [text]}), timeout=WRITE_TIMEOUT
+    ).require_success()
+    response = node.send_post(
+        "update", pa.table({"id": [0], "second": [text]}), timeout=WRITE_TIMEOUT
+    )
     assert response.status == 413
     assert table.describe()["version"] == 3
 

@@ -1,0 +1,25 @@
+# M102: Writes were outside the memory pool
+
+Found by independent tests by a model.
+
+| Case | Peak before, MiB | After | Cause | Fix |
+| --- | --: | --: | --- | --- |
+| An update gives 1 MiB to a key of 1,800 rows | 2,150 | 248 | A batch was sized by the stored rows only. | It also counts each repeat of an input row. |
+| An update of 800 long rows among short ones | 1,811 | 243 | It used the mean row of each file. | A read stops once its decoded values exceed 16 MiB, and is repeated with a quarter of the rows. |
+| An upsert omits a long column | 1,730 | 149 | It read 4,096 values at once. | The same reader, which `if_greater` and deletes by key use too |
+| Updates grow one row to 360 MiB | 1,631 | 259 | Only input had the limit of 32 MiB. | A merged row has it too, and gets 413. |
+| Cancelled updates, with a stalled store | 1,370 | 318 | The search kept the keys, and the dropped request their budget. | Blocking work holds the budget. |
+| A query that fits alone gets 413 beside appends | | | The pool took the memory of writes for permanent. | Writes are jobs. |
+
+**Jobs.** The encoding and upload of a part, and the build of a segment, are each a job, which starts over under new paths if others hold its memory. Searches and surveys consume their input, so they get 429 instead. A request's keys count as a job while it holds them. Blocking work inherits the account, and is cancelled with its future, which also ends M24 and the remainder of M103.
+
+A group whose stored values exceed 64 MiB is halved, and an update that yields over 8 MiB commits alone.
+
+| Option, not built | Why not |
+| --- | --- |
+| One job for a whole request | A refusal would repeat gigabytes of uploads, and buffers that other threads free would add up in its account. |
+| Size batches by the pages in the footer | A narrow row would count as a page of 8 KiB for each text column, so updates in random order would read each page many times. |
+
+**Tests.** `python/tests/limits/test_write_memory.py`, the writes of `test_near_limits.py`, `test_append_of_a_long_chinese_row_stays_within_the_limit` and `blocking_work_is_cancelled_with_its_future`. The 413 of a query has no test of its own; its script passes.
+
+**Cost.** A write on a full node can get 429 or 413 where it exceeded the limit. A row that already has over 32 MiB accepts only updates that bring it below that.
