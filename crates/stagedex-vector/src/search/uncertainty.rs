@@ -125,8 +125,6 @@ pub struct ShardEstimates {
     /// The hits from the index, and the rows that closely follow them.
     pub(super) indexed_rows: Vec<ValueEstimate>,
     scanned_rows: Vec<ValueEstimate>,
-    /// Whether one of `scanned_rows` must tie with its indexed copy.
-    needs_ties: bool,
     /// The share of the table's hits for which the shard searched.
     pub(super) hit_share: f32,
 }
@@ -136,15 +134,12 @@ impl ShardEstimates {
         Self {
             indexed_rows,
             scanned_rows: Vec::new(),
-            needs_ties: false,
             hit_share,
         }
     }
 
-    /// Adds the exact hits among the rows that no segment covers. Without `needs_ties`, as in a hybrid query,
-    /// copies have different scores in any case.
-    pub fn add_scanned_hits(&mut self, hits: &[Hit], needs_ties: bool) {
-        self.needs_ties = needs_ties;
+    /// Adds the exact hits among the rows that no segment covers.
+    pub fn add_scanned_hits(&mut self, hits: &[Hit]) {
         let create_row = |hit: &Hit| ValueEstimate {
             value: hit.value,
             deviation: 0.0,
@@ -222,9 +217,7 @@ fn has_mixed_values(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
     for (index, shard) in shards {
         let indexed = shard.indexed_rows.iter().filter(|row| row.deviation == 0.0);
         exact_values.extend(indexed.map(|row| (row.value, Some(*index))));
-        if shard.needs_ties {
-            exact_values.extend(shard.scanned_rows.iter().map(|row| (row.value, None)));
-        }
+        exact_values.extend(shard.scanned_rows.iter().map(|row| (row.value, None)));
     }
     exact_values.retain(|&(value, _)| value <= bound);
     exact_values.sort_by(|a, b| a.0.total_cmp(&b.0));

@@ -49,7 +49,7 @@ pub(super) fn search_vectors<'a>(
         keep_lowest_hits(&mut hits, plan.query.limit);
         if plan.index_position.is_some() {
             let (index_hits, mut estimates, codes) = index_result.unwrap_or_default();
-            estimates.add_scanned_hits(&hits, needs_ties);
+            estimates.add_scanned_hits(&hits);
             candidates.estimates.push((shard.shard_index, estimates));
             candidates.hit_codes.extend(codes);
             hits.extend(index_hits);
