@@ -37,6 +37,17 @@ Further comparisons, all without AVX-512 and without a failed query:
 
 24fbec46 has the Rust of c5e11b64, so the p99 of one program spans 30 to 314 ms between hosts. ac7a88a8 adds the fixes of H100, H104, H105, H109, H110 and L118.
 
+0915b98d adds those of A4, A100, H31, H103, H127, M101 and M103. The host was contended in the runs of 24fbec46 only, whose cores waited 6 to 20 s against 2, so the comparison favours the new code.
+
+| Figure | 24fbec46 | 0915b98d |
+| --- | --- | --- |
+| Commit, s | 39.9, 37.2, 36.5 | 33.3, 30.7, 34.1 |
+| p99, ms | 60, 241, 103 | 43, 52, 90 |
+| CPU for each query, ms | 4.18, 4.16, 4.15 | 3.95, 3.89, 4.06 |
+| The query node's peak memory, GiB | 14.2, 14.3, 14.3 | 25.9, 25.9, 26.0 |
+
+**The node now fills free cache with the original vectors** (H31), and loads them before it is ready.
+
 ## 0.4.0
 
 Release 0.3.0 (1f884f6) and 8d0a136 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.
