@@ -6,9 +6,9 @@ Found by independent tests by a model.
 | --- | --- | --- |
 | CSV with semicolons, or lines that end in CR | The header decides both. | `test_file_of_a_spreadsheet_reads_like_a_clean_one` |
 | A header in another case | A name that the table lacks stands for the only column that differs just in case. A new table does that for its key. | `test_header_names_the_columns_in_any_case` |
-| 19.99 after a first `Decimal("9.99")` | The client sends the greatest precision, not pyarrow's least. The first values still fix the scale. | `test_column_of_python_decimals_accepts_a_later_value_with_more_digits` |
+| 19.99 after a first `Decimal("9.99")` | The client sends a precision of 15, or 38 if the values need more, not pyarrow's least. A constant 38 made JSON results strings. The first values still fix the scale. | `test_column_of_python_decimals_accepts_a_later_value_with_more_digits` |
 | An export whose first file omits a null field of a struct | The command passes a value of each such field as `example_row`. A name would not do, since a field of nulls cannot widen. | `test_first_file_may_omit_a_null_field_of_a_struct` |
-| Text after a first frame whose column is all NaN | pandas gives an empty column `float64`, so the client sends it as nulls. If integers come next, the column is `Int64`, as if they had come first. | `test_column_that_is_empty_in_the_first_chunk_of_pandas_has_no_type` |
+| Text after a first frame whose column is all NaN | **Open.** pandas gives an empty column `float64`. Sending it as nulls was undone: an independent test by a model found that integers then made it an `Int64` that refused a later 7.5, and that numeric filters failed until then. | `test_column_that_is_empty_in_the_first_frame_takes_text`, expected to fail |
 
 **Numbers among semicolons.** Spreadsheets write semicolons where `1.234` is a thousand, but pandas writes them beside decimal points. `19,99` and `2.5` have one reading, and are taken. `1,234` and `1.234` have two, and are refused. Deciding them by other fields would fail in a later file that has none.
 

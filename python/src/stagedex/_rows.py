@@ -264,9 +264,6 @@ def _convert_pandas(frame: Any, get_columns: _ColumnGetter) -> pa.Table:
         # pyarrow before 25 drops the zone of categories.
         if getattr(categories, "tz", None) is not None:
             object_columns[index] = [], pa.array(values.astype(values.dtype.categories.dtype))
-        # pandas gives this dtype to a column without values, whatever the later ones are.
-        elif index < frame.shape[1] and values.dtype == "float64" and values.isna().all():
-            object_columns[index] = [], pa.nulls(len(values))
     # As in Parquet, an unnamed index other than a range becomes `__index_level_N__`.
     return _replace_columns(pa.Table.from_pandas(typed_frame), object_columns)
 

@@ -295,7 +295,9 @@ def _convert_numbers(values: list[Any], value_types: set[type]) -> pa.Array:
         return pa.array(values, pa.uint64())
     # pyarrow infers the least precision, which a new column would impose on all later values.
     if pa.types.is_decimal128(array.type):
-        return array.cast(pa.decimal128(38, array.type.scale))
+        # JSON results have a decimal of over 15 digits as a string.
+        precision = 15 if array.type.precision <= 15 else 38
+        return array.cast(pa.decimal128(precision, array.type.scale))
     if pa.types.is_decimal256(array.type):
         return array.cast(pa.decimal256(76, array.type.scale))
     return array

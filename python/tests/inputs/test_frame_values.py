@@ -210,8 +210,9 @@ def test_repeated_map_write_conflicts_only_once_a_restore_has_undone_it(table):
     assert table.count_rows() == 0
 
 
-@pytest.mark.parametrize("value", ["fragile", 2.5])
-def test_column_that_is_empty_in_the_first_chunk_of_pandas_has_no_type(table, value):
-    for chunk in pd.read_csv(io.StringIO(f"id,note\n1,\n2,{value}\n3,\n"), chunksize=1):
+def test_column_that_is_empty_in_the_first_chunk_of_pandas_takes_integers_and_fractions(table):
+    for chunk in pd.read_csv(io.StringIO("id,discount\n1,\n2,5\n3,7.5\n"), chunksize=1):
         table.add(chunk)
-    assert [row["note"] for row in table.search().select("note").to_list()] == [None, value, None]
+        assert table.count_rows("discount > 10") == 0
+    rows = table.search().select("discount").to_list()
+    assert [row["discount"] for row in rows] == [None, 5, 7.5]

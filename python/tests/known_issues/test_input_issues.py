@@ -15,6 +15,13 @@ def test_first_add_of_a_filtered_frame_can_be_repeated(table):
     assert table.add(frame, idempotency_key="load") == table.add(frame, idempotency_key="load")
 
 
+@mark_known_issue("P103: pandas gives a column without values the dtype float64", **OPTIONS)
+def test_column_that_is_empty_in_the_first_frame_takes_text(table):
+    table.add(pd.DataFrame({"id": [1], "note": [float("nan")]}))
+    table.add(pd.DataFrame({"id": [2], "note": ["fragile"]}))
+    assert [row["note"] for row in table.search().select("note").to_list()] == [None, "fragile"]
+
+
 @mark_known_issue("P103: a retired column of nulls is still required", **OPTIONS)
 def test_append_may_omit_a_column_that_has_only_nulls(table):
     table.add(pa.table({"id": [1], "embedding": [[1.0, 2.0]]}))
