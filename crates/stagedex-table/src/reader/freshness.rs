@@ -27,9 +27,9 @@ pub(super) const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 /// The time between those polls while one is unanswered. A lost poll alone shows no outage.
 pub(super) const IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that takes this long is slow. That is known one tick before [`MAX_STALENESS`] is reached.
-const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
+pub(super) const SLOW_READ_LATENCY: Duration = Duration::from_millis(500);
 /// The latency of a store may vary, so a slow read of the head counts for this long.
-const SLOW_PERIOD: Duration = Duration::from_secs(10);
+pub(super) const SLOW_PERIOD: Duration = Duration::from_secs(10);
 /// A tick that is later than this shows a pause of the process.
 const MAX_TICK_DELAY: Duration = Duration::from_millis(500);
 

@@ -14,12 +14,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared, join};
+use futures::future::{BoxFuture, Shared, WeakShared, join3};
 use parking_lot::Mutex;
 use stagedex_storage::{Store, VersionListing};
 use tokio::sync::Semaphore;
 
-use super::freshness::MAX_STALENESS;
+use super::freshness::{MAX_STALENESS, SLOW_READ_LATENCY};
 use super::read_latency::ReadLatency;
 use crate::layout::HEAD_PREFIX;
 
@@ -157,7 +157,7 @@ impl HeadLister {
     }
 
     /// Suspends the range of `head_path` if `probe` is answered within [`MAX_STALENESS`] of the start of
-    /// `listing`, but that is not.
+    /// `listing`, but that is not answered within the staleness limit that the endpoint's reads allow.
     async fn run_probe(
         self: Arc<Self>,
         head_path: String,
@@ -179,17 +179,32 @@ impl HeadLister {
             }
         });
         let probe = probe.shared();
+        // A later read may overtake a slow probe, which then no longer counts as unanswered.
+        let check_probe = async {
+            let result = environment.timeout(SLOW_READ_LATENCY, probe.clone()).await;
+            if result.is_none() {
+                let now = environment.now();
+                latency.lock().record_latency(SLOW_READ_LATENCY, now);
+            }
+        };
         let check_listing = async {
             let mut listing = listing;
             let result = environment
                 .timeout(MAX_STALENESS - PROBE_DELAY, &mut listing)
                 .await;
-            if result.is_none() && probe.peek() == Some(&true) && self.suspend_range(&head_path) {
+            if result.is_some() || probe.peek() != Some(&true) {
+                return;
+            }
+            let read_latency = latency.lock().measure_latency(environment.now());
+            let timeout = MAX_SUSPENSION.min(2 * read_latency);
+            let is_late = read_latency < SLOW_READ_LATENCY
+                || environment.timeout(timeout, &mut listing).await.is_none();
+            if is_late && self.suspend_range(&head_path) {
                 // It may be late because it has many pages, and then splits the range.
                 environment.timeout(MAX_SUSPENSION, listing).await;
             }
         };
-        join(probe.clone(), check_listing).await;
+        join3(probe.clone(), check_probe, check_listing).await;
     }
 
     /// Returns false if the range of `head_path` is already suspended.

@@ -1,10 +1,12 @@
 //! A reader with so many tables in use that their polls share listings of the heads.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use stagedex_simulation::{Fault, Node, Operation, get_endpoint_index};
 use stagedex_table::{Leader, MAX_STALENESS, ReadTarget, Settings, TableReader, TransactionClient};
 
@@ -125,6 +127,42 @@ fn slow_listings_do_not_lift_the_limit_and_become_rare() {
         // Each of the two ranges would otherwise have had over 80.
         assert!(listings.match_count() <= 50, "{}", listings.match_count());
     });
+}
+
+/// Delays the requests of `node` by the deciles of a log-normal distribution with a sigma of 0.35.
+fn delay_requests_randomly(cluster: &Cluster, node: &Node, median: Duration, seed: u64) {
+    let percentages = [56, 70, 79, 87, 96, 104, 114, 127, 144, 178];
+    let random = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
+    for (index, percentage) in percentages.into_iter().enumerate() {
+        let (objects, id, random) = (cluster.simulation.object_store(), node.id(), random.clone());
+        // The first rule that matches applies.
+        let probability = 1.0 / (percentages.len() - index) as f64;
+        objects.add_persistent_rule(Fault::Delay(median * percentage / 100), move |request| {
+            request.node == id && random.lock().unwrap().random_bool(probability)
+        });
+    }
+}
+
+#[test]
+fn bounded_reads_do_not_wait_for_a_slow_store_of_varying_latency() {
+    for (seed, (table_count, median_ms)) in (0..).zip([(600, 700), (600, 1500), (100, 2000)]) {
+        run_seed(seed, async move |cluster| {
+            let (node, reader) = start_busy_reader(&cluster, table_count).await;
+            let median = MILLISECOND * median_ms;
+            delay_requests_randomly(&cluster, &node, median, seed);
+            // This exceeds the time for which the first slow reads count.
+            for step in 0..300 {
+                cluster.simulation.sleep(SECOND / 10).await;
+                for name in (step % 10..table_count).step_by(10) {
+                    let name = format!("table-{name}");
+                    let read = reader.resolve_version(&name, ReadTarget::Bounded, SECOND);
+                    let result = read.now_or_never();
+                    let result = result.unwrap_or_else(|| panic!("{name} waits in step {step}"));
+                    assert!(result.unwrap().staleness() <= MAX_STALENESS + 2 * median * 178 / 100);
+                }
+            }
+        });
+    }
 }
 
 #[test]

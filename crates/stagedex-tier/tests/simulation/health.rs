@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stagedex_simulation::{Fault, Simulation, run_seeds};
 use stagedex_table::Settings;
 use stagedex_tier::{Health, Impairment};
 
@@ -10,7 +11,7 @@ use crate::capacity::LARGE_SHARD_BYTES;
 use crate::cluster::{Cluster, MILLISECOND, QueryNode, SECOND};
 use crate::load::{run_load, run_load_scenario, run_load_with_cost, set_slowdown};
 use crate::traffic::run_traffic;
-use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE};
+use crate::writer::{SHARD_BYTES, SHARD_FILE_COUNT, TABLE, Writer};
 
 fn list_readiness(cluster: &Cluster) -> Vec<bool> {
     cluster
@@ -187,6 +188,38 @@ fn shards_of_a_node_that_cannot_load_have_substitutes_until_it_recovers() {
         drop(stalled_link);
         wait(15 * SECOND).await;
         assert_eq!(count_shards(), [2; 3]);
+    });
+}
+
+#[test]
+fn unreadable_index_file_of_an_idle_table_ejects_no_node() {
+    run_seeds(0..3, |seed| {
+        let simulation = Simulation::new(seed);
+        let cluster = &Cluster::new(simulation.handle());
+        simulation.block_on(async {
+            let writer = Writer::new(cluster);
+            writer.create_table(TABLE, 3).await;
+            writer.create_unindexed_table("idle").await;
+            writer.commit_damaged_index("idle").await;
+            // The owners diagnose themselves while these reads are pending.
+            let objects = cluster.simulation.object_store();
+            let reads = objects
+                .add_persistent_rule(Fault::Delay(SECOND), |it| it.path().ends_with("damaged"));
+            for index in 0..3 {
+                cluster.start_nodes(index..=index).await;
+                cluster.simulation.sleep(2 * SECOND).await;
+            }
+            let read_count = reads.match_count();
+            let check_readiness = async {
+                for _ in 0..4000 {
+                    cluster.simulation.sleep(20 * MILLISECOND).await;
+                    assert_eq!(list_readiness(cluster), [true; 3]);
+                }
+            };
+            let report = run_traffic(cluster, &[TABLE], |_| true, check_readiness).await;
+            assert_eq!(report.errors, []);
+            assert!(reads.match_count() >= read_count + 2, "no load was retried");
+        });
     });
 }
 

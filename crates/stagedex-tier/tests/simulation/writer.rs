@@ -184,6 +184,17 @@ impl Writer {
             .unwrap();
     }
 
+    /// Commits an index with one file that no node can load, without waiting for the tier.
+    pub async fn commit_damaged_index(&self, table: &str) {
+        let (transaction, mut change) = self.create_build(table, 3, 1000, "part").await;
+        if let Change::Build(indexes) = &mut change {
+            indexes[0].segments[0].files[0] = create_file(table, transaction, "damaged", 100);
+        }
+        let request = CommitRequest::new(transaction, change);
+        let outcome = self.client.commit_and_close(table, request).await;
+        outcome.unwrap().to_result().unwrap();
+    }
+
     pub async fn append_fragments(&self, table: &str, count: usize) {
         let transaction = self.open_transaction(table, Operation::Append).await;
         let create_fragment = |index: usize| NewFragment {
