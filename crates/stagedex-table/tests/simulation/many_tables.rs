@@ -166,6 +166,31 @@ fn bounded_reads_do_not_wait_for_a_slow_store_of_varying_latency() {
 }
 
 #[test]
+fn fast_reads_beside_a_slow_one_neither_lower_the_limit_nor_suspend_listings() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 600).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let delay = |latency_ms| Fault::Delay(MILLISECOND * latency_ms);
+        let listings = objects.add_persistent_rule(delay(1200), move |request| {
+            request.node == id && request.operation == Operation::List
+        });
+        // The first read is a probe, and the later ones overtake it.
+        objects.add_rule(delay(750), move |request| request.node == id);
+        objects.add_persistent_rule(delay(300), move |request| request.node == id);
+        for step in 0..250 {
+            cluster.simulation.sleep(MILLISECOND * 20).await;
+            for name in (0..600).step_by(20).map(|index| format!("table-{index}")) {
+                let read = reader.resolve_version(&name, ReadTarget::Bounded, SECOND);
+                let result = read.now_or_never();
+                let result = result.unwrap_or_else(|| panic!("{name} waits in step {step}"));
+                assert!(result.unwrap().staleness() <= MAX_STALENESS + MILLISECOND * 1500);
+            }
+        }
+        assert!(listings.match_count() >= 19, "{}", listings.match_count());
+    });
+}
+
+#[test]
 fn slow_store_gets_a_bounded_number_of_reads() {
     run_seed(0, async |cluster| {
         let (node, reader) = start_busy_reader(&cluster, 200).await;
