@@ -8,7 +8,7 @@ Found by an independent test by a model.
 
 **Fix.** A failure that the store has answered clears that time.
 
-**Test.** `test_missing_index_file_of_an_idle_table_ejects_no_node`.
+**Tests.** `unreadable_index_file_of_an_idle_table_ejects_no_node` (tier) checks the readiness of three nodes under queries every 20 ms for 80 s, and fails without the fix. `test_missing_index_file_of_an_idle_table_ejects_no_node` checks only that a real node reports no stalled load, since a loaded machine can eject it for other causes.
 
 ## An oversized table kept a busy one from being loaded
 

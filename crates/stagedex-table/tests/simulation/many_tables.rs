@@ -190,6 +190,39 @@ fn fast_reads_beside_a_slow_one_neither_lower_the_limit_nor_suspend_listings() {
     });
 }
 
+/// The store serves one request at a time, and finishes those that were cancelled.
+#[test]
+#[should_panic(expected = "A109")]
+fn listings_do_not_saturate_a_store_that_is_fast_enough_for_the_reads() {
+    run_seed(0, async |cluster| {
+        let (node, reader) = start_busy_reader(&cluster, 1000).await;
+        let (objects, id) = (cluster.simulation.object_store(), node.id());
+        let end_time = Arc::new(Mutex::new(Duration::ZERO));
+        for latency in (0..=100).rev().map(|index| MILLISECOND * 100 * index) {
+            let (end_time, environment) = (end_time.clone(), node.environment());
+            objects.add_persistent_rule(Fault::Delay(latency), move |request| {
+                let (mut end_time, now) = (end_time.lock().unwrap(), environment.now());
+                let service_time = match request.operation {
+                    Operation::List => MILLISECOND * 400,
+                    _ => MILLISECOND / 10,
+                };
+                let new_end_time = now.max(*end_time) + service_time;
+                let is_match = request.node == id && new_end_time - now >= latency;
+                if is_match {
+                    *end_time = new_end_time;
+                }
+                is_match
+            });
+        }
+        for _ in 0..100 {
+            cluster.simulation.sleep(SECOND / 10).await;
+            let lease = resolve_version(&reader, ReadTarget::Bounded).await.unwrap();
+            let staleness = lease.staleness();
+            assert!(staleness <= MAX_STALENESS, "A109: {staleness:?}");
+        }
+    });
+}
+
 #[test]
 fn slow_store_gets_a_bounded_number_of_reads() {
     run_seed(0, async |cluster| {
