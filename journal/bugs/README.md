@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75 and H111 are Rust tests. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75, A109 and H111 are Rust tests. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -168,7 +168,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
 | A107 | The check before publishing misleads | Fixed | [1](a107-compare-ignores-counts-and-facets.md), [2](a107-superseded-adopted-index.md) |
 | A108 | Options are dropped silently | Fixed | [1](a108-dropped-options.md) |
-| A109 | With many tables, `bounded` answers are too stale | Fixed | [1](a109-many-tables-are-stale.md) |
+| A109 | With many tables, `bounded` answers are too stale | Partly fixed | [1](a109-many-tables-are-stale.md) |
 | A110 | Monitoring misleads | Fixed | [1](a110-lost-head-reported-as-absent.md), [2](a110-night-without-an-alert.md), [3](a110-recall-of-appended-rows.md), [4](a110-verify-stops-at-the-first-object.md) |
 | A111 | `/ui` misleads | Partly fixed | [1](a111-page.md) |
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
