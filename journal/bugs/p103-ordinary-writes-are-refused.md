@@ -10,7 +10,11 @@ Found by independent tests by a model.
 | An export whose first file omits a null field of a struct | The command passes a value of each such field as `example_row`. A name would not do, since a field of nulls cannot widen. | `test_first_file_may_omit_a_null_field_of_a_struct` |
 | Text after a first frame whose column is all NaN | **Open.** pandas gives an empty column `float64`. Sending it as nulls was undone: an independent test by a model found that integers then made it an `Int64` that refused a later 7.5, and that numeric filters failed until then. | `test_column_that_is_empty_in_the_first_frame_takes_text`, expected to fail |
 
-**Numbers among semicolons.** Spreadsheets write semicolons where `1.234` is a thousand, but pandas writes them beside decimal points. `19,99` and `2.5` have one reading, and are taken. `1,234` and `1.234` have two, and are refused. Deciding them by other fields would fail in a later file that has none.
+**Numbers among semicolons.** Spreadsheets write semicolons where `1.234` is a thousand, but pandas writes them beside decimal points. `19,99` and `2.5` have one reading as numbers, and are taken. `1,234` and `1.234` have two, and are refused. Deciding them by other fields would fail in a later file that has none.
+
+An independent test by a model found that the first fix stored `1.250.000` and `01.02.2024` as text, since both counted as codes, and the list `38,40` as 38.4. Among semicolons the first two now count as a formatted number and a date, which are refused. A column without a type whose fractions are all pairs of integers is refused too. That includes short lists of prices; the header's semicolons cannot decide, and a guess would lose the zero. Test: `test_ambiguous_column_among_semicolons_is_refused`.
+
+**The example of an omitted field.** The same test found that it kept `"NaN"` beside a number, and that 900 text fields exceeded the URL. A field that needs a float now has 0.5, and any text one short word. The largest columns leave an example of over 48 KiB, so their first file with values must have every field. Tests: `test_omitted_field_is_a_float_if_any_of_its_values_is` and `test_first_file_may_omit_a_struct_of_many_fields`.
 
 **Tabs** stay refused. PostgreSQL and MySQL write them with backslash escapes and `\N`, which RFC 4180 would store as text.
 

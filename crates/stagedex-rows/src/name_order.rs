@@ -30,7 +30,7 @@ pub fn sort_by_name<T>(items: Vec<T>, get_path: impl Fn(&T) -> &Path) -> Vec<T> 
 }
 
 /// Whether `earlier`, whose key precedes that of `later`, is the older name under both orders: its bytes
-/// precede too, or the names first differ in a partition's value or in a counter that has gained digits.
+/// precede too, or the names first differ in a counter that has gained digits.
 pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
     if earlier <= later {
         return true;
@@ -40,25 +40,20 @@ pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
         .each_ref()
         .map(|name| Vec::from_iter(split_runs(name)));
     let difference = (left_runs.iter().zip(&right_runs)).position(|(left, right)| left != right);
-    let directories = [earlier, later].map(|path| path.parent().unwrap_or(path));
-    let is_partition = (directories[0].iter().zip(directories[1]))
-        .find(|(left, right)| left != right)
-        .is_some_and(|(left, _)| left.as_encoded_bytes().contains(&b'='));
-    is_partition
-        || difference.is_some_and(|index| {
-            let (shorter, longer) = (left_runs[index], right_runs[index]);
-            let is_fraction = index > 1 && left_runs[index - 1] == b".";
-            let [left_suffix, right_suffix] = [&left_runs, &right_runs].map(|runs| {
-                let run = runs.get(index + 1).copied().unwrap_or_default();
-                run.iter().take_while(|byte| byte.is_ascii_alphabetic())
-            });
-            // Other numbers may be times of two precisions, or parts of a hexadecimal word or ULID.
-            shorter[0].is_ascii_digit()
-                && (b'1'..=b'9').contains(&longer[0])
-                && (longer.len() == shorter.len() + 1 || shorter.len() < longer.len().min(4))
-                && left_suffix.eq(right_suffix)
-                && !is_fraction
-        })
+    difference.is_some_and(|index| {
+        let (shorter, longer) = (left_runs[index], right_runs[index]);
+        let is_fraction = index > 1 && left_runs[index - 1] == b".";
+        let [left_suffix, right_suffix] = [&left_runs, &right_runs].map(|runs| {
+            let run = runs.get(index + 1).copied().unwrap_or_default();
+            run.iter().take_while(|byte| byte.is_ascii_alphabetic())
+        });
+        // Other numbers may be times of two precisions, or parts of a hexadecimal word or ULID.
+        shorter[0].is_ascii_digit()
+            && (b'1'..=b'9').contains(&longer[0])
+            && (longer.len() == shorter.len() + 1 || shorter.len() < longer.len().min(4))
+            && left_suffix.eq(right_suffix)
+            && !is_fraction
+    })
 }
 
 /// Splits `text` between digits and other characters.

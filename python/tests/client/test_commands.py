@@ -162,6 +162,7 @@ def write_revisions(directory, names):
         ["20270110-091500", "20270110-1530"],
         ["1799586000.25", "1799586000.5"],
         ["202612", "2027"],
+        ["run=20270109153000/rows", "run=202701101530/rows"],
     ],
     ids=str,
 )
@@ -186,6 +187,13 @@ def test_numbered_files_of_a_directory_apply_by_value(table, tmp_path, run_comma
     write_revisions(tmp_path / "changes", names)
     run_command(command, table.name, "changes").check_returncode()
     assert read_values(table, "revision") == [len(names) - 1]
+
+
+def test_numbered_partitions_apply_by_value(table, tmp_path, run_command):
+    names = ["day=9/hour=9/rows", "day=9/hour=10/rows", "day=10/hour=0/rows"]
+    write_revisions(tmp_path / "changes", names)
+    run_command("upsert", table.name, "changes").check_returncode()
+    assert read_values(table, "revision") == [2]
 
 
 def test_upsert_refuses_a_glob_that_puts_10_before_2(table, tmp_path, run_command):
@@ -226,7 +234,7 @@ def test_invalid_partition_commits_nothing_and_names_its_remedy(
 ):
     write_lines(tmp_path / "first/zip=1/rows.jsonl", {"id": 1, "price": 1})
     run_command("append", table.name, "first").check_returncode()
-    write_lines(tmp_path / "changes/zip=1/rows.jsonl", {"id": 1, "price": 2})
+    write_lines(tmp_path / "changes/zip=0/rows.jsonl", {"id": 1, "price": 2})
     write_lines(tmp_path / f"changes/zip={value}/rows.jsonl", {"id": 2, "price": 2})
     error = run_command("upsert", table.name, "changes").stderr
     assert "no file was sent" in error

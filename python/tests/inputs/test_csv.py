@@ -145,8 +145,8 @@ def test_file_of_a_spreadsheet_reads_like_a_clean_one(
 
 
 def test_quotation_mark_within_a_name_does_not_hide_the_end_of_the_header(table, write_csv):
-    write_csv('5" disk;id\r1,5;1\r')
-    assert table.search().select('5" disk').to_list() == [{"id": 1, '5" disk': 1.5}]
+    write_csv('5" disk;id\r1,05;1\r')
+    assert table.search().select('5" disk').to_list() == [{"id": 1, '5" disk': 1.05}]
 
 
 def test_header_names_the_columns_in_any_case(table, write_csv):
@@ -157,6 +157,35 @@ def test_header_names_the_columns_in_any_case(table, write_csv):
 
 def test_ambiguous_number_among_semicolons_makes_no_column_text(read_refusal):
     assert 'found "1.234", whose separator may' in read_refusal("id;stock\n1;5\n2;1.234\n")
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        (["950", "12.500", "1.250.000", "80"], 'found "12.500", whose separator may'),
+        (["950", "1.250.000"], 'found "1.250.000", expected a number'),
+        (["950", "12 500", "1 250 000"], 'found "12 500", expected a number'),
+        (["1,234", "2,345", "5", "1e5"], 'found "1,234", whose separator may'),
+        (["31.01.2024", "01.02.2024"], 'found "31.01.2024", but the column has dates'),
+        (["31.01.24", "01.02.24"], 'found "31.01.24", but the column has dates'),
+        (["2024.01.31"], 'found "2024.01.31", but the column has dates'),
+        (["38,40", "42,44", "36"], 'found "38,40", which may be a number with a decimal comma'),
+    ],
+    ids=str,
+)
+def test_ambiguous_column_among_semicolons_is_refused(
+    table, write_csv, read_refusal, fields, message
+):
+    content = "id;value\n" + "".join(f"{key};{field}\n" for key, field in enumerate(fields))
+    assert message in read_refusal(content)
+    write_csv(content, flags=["--string-columns=value"])
+    assert [row["value"] for row in read_rows(table)] == fields
+
+
+def test_decimal_comma_is_accepted_once_a_field_or_the_type_excludes_a_list(table, write_csv):
+    write_csv("id;price\n1;38,40\n2;5,00\n")
+    write_csv("id;price\n3;42,44\n")
+    assert [row["price"] for row in read_rows(table)] == [38.4, 5.0, 42.44]
 
 
 def test_long_names_count_toward_the_decoded_size(node):

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import math
 import subprocess
 import uuid
 from decimal import Decimal
@@ -128,3 +129,26 @@ def test_first_file_may_omit_a_null_field_of_a_struct(cluster, table, tmp_path, 
     cluster.run_command("append", table.name, tmp_path)
     rows = table.search().select("address").consistency("strong").to_list()
     assert [remove_nulls(row["address"]) for row in rows] == values
+
+
+@pytest.mark.parametrize("values", [["NaN", 1.5], ["NaN", 1], [1, "NaN"], [1.5, 2**63]], ids=str)
+def test_omitted_field_is_a_float_if_any_of_its_values_is(cluster, table, tmp_path, values):
+    (tmp_path / "0.json").write_text('{"id": 0}')
+    rows = [{"id": key, "stats": {"mean": value}} for key, value in enumerate(values, 1)]
+    (tmp_path / "1.json").write_text("\n".join(map(json.dumps, rows)))
+    cluster.run_command("append", table.name, tmp_path)
+    rows = table.search().where("id > 0").select("stats").consistency("strong").to_list()
+    expected = [math.nan if value == "NaN" else float(value) for value in values]
+    assert repr([row["stats"]["mean"] for row in rows]) == repr(expected)
+
+
+@pytest.mark.parametrize("name_length", [15, 100])
+def test_first_file_may_omit_a_struct_of_many_fields(cluster, table, tmp_path, name_length):
+    attributes = {f"{index:a>{name_length}}": "v" * 60 for index in range(900)}
+    rows = [{}, {"attributes": attributes, "address": {"city": "Oslo"}}, {"address": {"floor": 3}}]
+    for key, row in enumerate(rows):
+        (tmp_path / f"{key}.json").write_text(json.dumps({"id": key} | row))
+    cluster.run_command("append", table.name, tmp_path)
+    rows = table.search().select("attributes", "address").consistency("strong").to_list()
+    assert [row["attributes"] for row in rows] == [None, attributes, None]
+    assert rows[2]["address"] == {"city": None, "floor": 3}

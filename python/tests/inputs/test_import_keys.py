@@ -32,7 +32,7 @@ def write_named_objects(testbed, names):
         testbed.write_object(f"incoming/{name}.parquet", encode_parquet(rows))
 
 
-@pytest.mark.parametrize("template", ["day-{}", "{}/rows", "day={}/rows"])
+@pytest.mark.parametrize("template", ["day-{}", "{}/rows", "day={}/rows", "day=1/hour={}/rows"])
 def test_upsert_orders_numbered_objects_by_value(testbed, node, template):
     table = node.create_table()
     write_named_objects(testbed, [template.format(day) for day in (2, 9, 10)])
@@ -47,6 +47,23 @@ def test_upsert_needs_if_greater_to_repeat_a_key_in_objects_of_ambiguous_order(t
         table.import_parquet(IMPORT_PREFIX, mode="upsert").wait()
     table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision").wait()
     assert read_tags(table) == "20270110"
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ("20270109153000", "202701101530"),
+        ("2027010915", "20270110"),
+        ("1700000000123", "1700000500"),
+        ("1700000000.25", "1700000000.5"),
+    ],
+    ids=str,
+)
+def test_partitions_of_two_precisions_have_no_order(testbed, node, values):
+    table = node.create_table()
+    write_named_objects(testbed, [f"run={value}/rows" for value in values])
+    with pytest.raises(BuildError, match="repeats a key, and its rows have no order"):
+        table.import_parquet(IMPORT_PREFIX, mode="upsert").wait()
 
 
 PASSAGES = [(1, "a", 1), (1, "b", 2), (1, "c", 3)]

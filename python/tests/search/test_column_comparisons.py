@@ -1,9 +1,11 @@
 """Filters that compare two columns, of which only one has widened."""
 
+import datetime
 import operator
 
 import pyarrow as pa
 import pytest
+from stagedex import InvalidInputError
 
 OPERATORS = {"<": operator.lt, "=": operator.eq, ">=": operator.ge, "!=": operator.ne}
 
@@ -45,3 +47,17 @@ def test_comparison_survives_the_widening_of_one_column(table, first, later, exp
     for key, (low, high) in enumerate([first, later], 1):
         table.add([{"id": key, "low": low, "high": high}])
     assert find_keys(table, "low < high") == find_keys(table, "high > low") == expected
+
+
+@pytest.mark.parametrize(
+    "due", [datetime.date(2024, 1, 31), datetime.datetime(2024, 1, 31)], ids=["date", "timestamp"]
+)
+def test_time_without_a_zone_is_not_compared_with_a_zone_other_than_utc(table, due):
+    instant = datetime.datetime(2024, 1, 30, 23, tzinfo=datetime.UTC)
+    zones = {"shipped": "Asia/Tokyo", "shipped_utc": "UTC"}
+    columns = {name: pa.array([instant], pa.timestamp("ns", zone)) for name, zone in zones.items()}
+    table.add(pa.table({"id": [1], "due": [due]} | columns))
+    assert find_keys(table, "shipped_utc < due") == find_keys(table, "shipped = shipped_utc") == [1]
+    for condition in ("shipped < due", "due > shipped"):
+        with pytest.raises(InvalidInputError, match="the former has no time zone"):
+            find_keys(table, condition)

@@ -25,6 +25,8 @@ const MAX_SPELLING_COUNT: usize = 1 << 18;
 const MAX_FORMATTED_BYTES: usize = 48;
 /// What MySQL, SQL Server, R and spreadsheets write for null.
 const NULL_MARKERS: [&str; 5] = [r"\N", "NULL", "NA", "N/A", "#N/A"];
+const INTEGER_PAIR_CAUSE: &str = "which may be a number with a decimal comma or a list of two \
+    integers, and no other field shows which; use a decimal point, or declare a type such as Float64";
 const STRING_REMEDY: &str = "to keep the column as text, name it in --string-columns \
     (string_column_names over HTTP) or declare it as string";
 
@@ -86,6 +88,33 @@ impl FieldClass {
             Self::Date
         } else {
             Self::classify_text(trimmed)
+        }
+    }
+
+    /// Like [`Self::classify_field`], but also knows the spellings of the locales that write semicolons,
+    /// such as `1.250.000`, `12 500` and `31.01.24`. Beside commas, those are codes.
+    fn classify_localized_field(field: &str) -> Self {
+        static NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+            let (digits, unit) = (
+                r"[1-9][0-9]{0,2}(?:(?:\.[0-9]{3})+|(?: [0-9]{3})+)",
+                r"[ \u{A0}\u{202F}]?[%$¢-¥\u{20A0}-\u{20BF}][ \u{A0}\u{202F}]?",
+            );
+            let pattern = format!(r"^[-+\u{{2212}}]?(?:{unit})?{digits}(?:{unit})?$");
+            Regex::new(&pattern).expect("the pattern is valid")
+        });
+        static DATE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+            let (day, month, year) = ("[0-3][0-9]", "(?:0[1-9]|1[0-2])", "(?:19|20)[0-9]{2}");
+            let pattern = format!(
+                "^(?:{day}[-.]{month}[-.][0-9]{{2}}|{year}[.] ?{month}[.] ?{day}[.]?\
+                 |[0-3]?[0-9][.] ?[01]?[0-9][.] ?{year}[.]?)(?:[ T,]+[0-9]{{1,2}}[:.][0-9]{{2}}.*)?$"
+            );
+            Regex::new(&pattern).expect("the pattern is valid")
+        });
+        let trimmed = field.trim_ascii();
+        match Self::classify_field(field) {
+            Self::Code | Self::Text if NUMBER_PATTERN.is_match(trimmed) => Self::FormattedNumber,
+            Self::Code | Self::Text if DATE_PATTERN.is_match(trimmed) => Self::FormattedDate,
+            class => class,
         }
     }
 
@@ -175,20 +204,34 @@ struct ColumnSummary {
     max_padded_scale: usize,
     /// Whether a number cannot be that of a release, like `-1.5`, `2.05` or `1e-3`.
     excludes_releases: bool,
+    /// The first number that is also a list of two integers, like `38,40`.
+    first_integer_pair: Option<Field>,
+    /// Whether a number cannot be such a list, like `2,05`, `-1,5` or `2.5`.
+    excludes_lists: bool,
 }
 
 impl ColumnSummary {
     fn add_field(&mut self, chunk: &LineChunk, index: usize, field: &str) {
         let number = chunk.dialect.normalize_number(field);
-        let class = number
-            .as_deref()
-            .map_or(FieldClass::AmbiguousNumber, FieldClass::classify_field);
+        let class = match number.as_deref() {
+            None => FieldClass::AmbiguousNumber,
+            Some(text) if chunk.dialect.delimiter == b';' => {
+                FieldClass::classify_localized_field(text)
+            }
+            Some(text) => FieldClass::classify_field(text),
+        };
         let text = &*number.unwrap_or_default();
         self.counts[class as usize] += 1;
         self.first_fields[class as usize]
             .get_or_insert_with(|| Field::new(chunk, index, class, field));
         if class != FieldClass::Float {
             return;
+        }
+        if is_integer_pair(field) {
+            self.first_integer_pair
+                .get_or_insert_with(|| Field::new(chunk, index, class, field));
+        } else {
+            self.excludes_lists = true;
         }
         let fraction = get_fraction(text);
         self.excludes_releases |= !text.starts_with(|it: char| it.is_ascii_digit())
@@ -209,6 +252,8 @@ impl ColumnSummary {
         }
         self.min_scale = self.min_scale.into_iter().chain(later.min_scale).min();
         self.excludes_releases |= later.excludes_releases;
+        self.first_integer_pair = self.first_integer_pair.take().or(later.first_integer_pair);
+        self.excludes_lists |= later.excludes_lists;
     }
 
     fn count_fields(&self, classes: &[FieldClass]) -> u64 {
@@ -256,12 +301,20 @@ impl ColumnSummary {
             return Err(field.create_error(name, cause));
         }
         // Integers beside a code, like `94107` beside `02134`, are codes too.
-        let has_codes = self.count_fields(&[Code]) > 0 && self.count_fields(&[Float]) == 0;
+        let has_codes =
+            self.count_fields(&[Code]) > 0 && self.count_fields(&[Float, AmbiguousNumber]) == 0;
         if !has_codes
             && self.has_majority(&[Integer, Float, LongFloat, FormattedNumber, AmbiguousNumber])
         {
             let Some(field) = self.find_first_except(&[Integer, Float, NonFinite]) else {
-                return Ok(FieldKind::Number);
+                return match self
+                    .first_integer_pair
+                    .as_ref()
+                    .filter(|_| !self.excludes_lists)
+                {
+                    Some(field) => Err(field.create_error(name, INTEGER_PAIR_CAUSE)),
+                    None => Ok(FieldKind::Number),
+                };
             };
             let cause = match field.class {
                 LongFloat => {
@@ -293,6 +346,13 @@ impl ColumnSummary {
                 Err(field.create_error(name, &cause))
             })
     }
+}
+
+/// Whether `field` is two integers without a sign or a leading zero, separated by a comma.
+fn is_integer_pair(field: &str) -> bool {
+    let is_integer = |text: &str| is_number(text) && text.bytes().all(|it| it.is_ascii_digit());
+    let parts = field.trim_ascii().split_once(',');
+    parts.is_some_and(|(first, second)| is_integer(first) && is_integer(second))
 }
 
 /// Returns the digits after the point of `number`, unless it has an exponent.

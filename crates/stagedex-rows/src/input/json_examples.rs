@@ -1,8 +1,6 @@
 //! The names that the files of an export have together. Exports omit nulls from their objects, so the
 //! first file may lack a column, or a field of a struct.
 
-use std::mem::discriminant;
-
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use stagedex_core::Result;
@@ -16,6 +14,8 @@ use super::schema_checks::check_column_count;
 
 /// No timestamp is longer, so any longer text may be replaced by another.
 const MAX_TEXT_BYTES: usize = 80;
+/// For the parameters `example_row` and `column_names` together. A URL has at most 64 KiB.
+const MAX_URL_BYTES: usize = 48 << 10;
 
 /// Has every column of some rows. One that holds objects has the value of the widest type of each of
 /// their fields, and the others are null.
@@ -67,6 +67,25 @@ impl ExampleRow {
         added.retain(|_, value| !value.is_null());
         Self(added)
     }
+
+    /// Removes the largest columns until the row fits into a URL beside `column_names`. The first input
+    /// with values in such a column then decides its type.
+    pub fn truncate_for_url(&mut self, column_names: &[String]) {
+        let mut sizes = Vec::from_iter(self.0.iter().map(|(name, value)| {
+            (
+                count_url_bytes(&serde_json::json!({ name: value })),
+                name.clone(),
+            )
+        }));
+        sizes.sort();
+        let mut total_bytes = count_url_bytes(&column_names.into());
+        for (byte_count, name) in sizes {
+            total_bytes += byte_count;
+            if total_bytes > MAX_URL_BYTES {
+                self.0.remove(&name);
+            }
+        }
+    }
 }
 
 fn count_names(value: &Value) -> usize {
@@ -85,11 +104,12 @@ fn merge_entries(example: &mut Map<String, Value>, entries: Map<String, Value>) 
 
 /// Gives `example` what it lacks of `value`. A list keeps one item.
 fn merge_value(example: &mut Value, value: Value) {
-    if example.is_null() || has_wider_type(&value, example) {
+    if let Some(wider) = find_wider_example(&value, example) {
+        *example = wider;
+    } else if example.is_null() {
         *example = match &value {
             Value::Object(_) => Map::new().into(),
             Value::Array(_) => vec![Value::Null].into(),
-            Value::String(text) if text.len() > MAX_TEXT_BYTES => "text".into(),
             other => other.clone(),
         };
     }
@@ -104,15 +124,41 @@ fn merge_value(example: &mut Value, value: Value) {
     }
 }
 
-/// Whether both are numbers or both are strings, and `value` needs a type that `example` does not.
-fn has_wider_type(value: &Value, example: &Value) -> bool {
-    if !(value.is_number() || value.is_string()) || discriminant(value) != discriminant(example) {
-        return false;
+/// Returns a short value of the type that `value` and `example` need together, if `value` is a number or
+/// a string and `example` alone has another type.
+fn find_wider_example(value: &Value, example: &Value) -> Option<Value> {
+    if !(value.is_number() || value.is_string()) {
+        return None;
     }
     let mut narrow = JsonType::default();
     _ = narrow.add_value(example, &mut 0);
     let mut wide = narrow.clone();
-    wide.add_value(value, &mut 0).is_ok() && wide != narrow
+    wide.add_value(value, &mut 0).ok()?;
+    match (&wide, value) {
+        _ if wide == narrow => None,
+        // Neither `"NaN"` nor an integer is a float by itself.
+        (
+            JsonType::Number {
+                has_float: true, ..
+            },
+            _,
+        ) => Some(0.5.into()),
+        (JsonType::Text(None), _) => Some("text".into()),
+        (_, Value::String(text)) if text.len() > MAX_TEXT_BYTES => Some("text".into()),
+        _ => Some(value.clone()),
+    }
+}
+
+/// Returns an upper bound of the length of `value` as percent-encoded JSON.
+fn count_url_bytes(value: &Value) -> usize {
+    let get_length = |byte: u8| {
+        if byte.is_ascii_alphanumeric() || byte == b'_' {
+            1
+        } else {
+            3
+        }
+    };
+    value.to_string().bytes().map(get_length).sum()
 }
 
 fn subtract_entries(

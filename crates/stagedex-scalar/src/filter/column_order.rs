@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
+use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
+use stagedex_core::{Error, Result};
 
 use super::column_operand::ColumnOperand;
 use super::time_text::{compare_values, convert_to_instant};
@@ -44,6 +46,26 @@ impl ColumnOrder {
                 _ => Self::Instants([find_unit(left)?, find_unit(right)?]),
             },
         )
+    }
+
+    /// Fails if one column has times without a zone, which this order reads as UTC, and the other has
+    /// another zone, in which a literal would be read.
+    pub(super) fn check_zones(self, left: &ColumnOperand, right: &ColumnOperand) -> Result<()> {
+        for (local, zoned) in [(left, right), (right, left)] {
+            if let (Self::Instants(_), DataType::Timestamp(_, Some(zone))) =
+                (self, &zoned.data_type)
+                && !["UTC", "Etc/UTC", "+00:00"].contains(&&**zone)
+                && !matches!(local.data_type, DataType::Timestamp(_, Some(_)))
+                && !local.takes_any_type
+            {
+                return Err(Error::invalid_input(format!(
+                    "columns {:?} and {:?} cannot be compared, because the former has no time zone \
+                     and the latter has {zone:?}; compare with a literal, or store both with a zone",
+                    local.name, zoned.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns `None` if a value stands for null, as the empty string does beside a time.

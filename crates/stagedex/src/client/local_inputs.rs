@@ -31,7 +31,12 @@ impl Rows {
             let (first, mut later) = (rows.next().unwrap_or_default(), ExampleRow::default());
             rows.for_each(|row| later.merge_row(row));
             let names = later.0.keys().filter(|name| !first.0.contains_key(*name));
-            (names.cloned().collect(), first.find_added_fields(&later))
+            let (names, mut example) = (
+                Vec::from_iter(names.cloned()),
+                first.find_added_fields(&later),
+            );
+            example.truncate_for_url(&names);
+            (names, example)
         });
         scan.await.unwrap_or_default()
     }
