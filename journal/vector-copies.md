@@ -72,10 +72,17 @@ first version's figures are the review's.
 segments, whose filters are too large to replicate, so ten times the written share of the queries take the round. A task of the leader
 that compares later segments with the build's hashes would end that.
 
-## Scanned rows and near-duplicates
+## Not done: scanned rows
 
-The original vectors rank a [scanned row's indexed copy](bugs/a4-copy-in-another-segment.md), and [rows with equal codes](bugs/a4-near-duplicates.md).
+A row that no segment covers gets its exact distance, and its indexed copy an estimate, so the two do not tie. The scan would have to
+encode its hits with the index's model, and the copy would need its original vector.
 
-A hash of the original vector would tell copies from near-duplicates, and would spare exact copies the reads of
+## Not done: near-duplicates
+
+Rows that differ by about 10^-5 can have equal codes. They then get one distance, which is right within the codes' error, and are in
+key order. Ranking every such tie by the original vectors takes a few lines, but exact copies look the same. Each query with a
+copy among its hits would then read the store, unless the nodes have room for the vector column.
+
+A hash of the original vector would tell them apart, and would also spare exact copies the reads of
 [H31](bugs/h31-exact-ranking-in-an-outage.md). It must be in the record and in the refine file, since a rebuild with a projection
-reads no vector. That changes both formats, and was not built.
+reads no vector. That changes both formats, and tables of near-duplicates would still read the store more often.

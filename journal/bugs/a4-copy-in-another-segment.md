@@ -14,6 +14,4 @@ Found by an independent test by a model.
 
 **Cost.** Only for shards with several calibrations, or several segments under `dot`; not measured.
 
-**Fixed** for the indexed rows of format 3 by [marks and a lookup round](../vector-copies.md). The tests are `test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key`, and those of `vector_copies.rs`. With the index of format 3 the first passed without the fix, so it now uses `nprobes`.
-
-**Scanned copies.** A row that no segment covers has an exact distance, and its indexed copy had an estimate. The merge now repeats the search with exact ranking if an estimate is within four deviations of a scanned hit. The test is `test_scanned_copy_follows_the_indexed_row_with_the_smaller_key`. Most queries with a scanned row among their hits are therefore repeated, with their scan. So are hybrid queries, whose 100 candidates nearly always overlap. A version that exempted them fused other ranks than the vector query alone gave, and failed the comparisons with brute force. `search_is_one_step_…` therefore expects one more round trip with scanned hits, and the earlier counts without them. Giving a scanned hit the estimate of its code would spare the repeat, and was not built.
+**Fixed** for the indexed rows of format 3 by [marks and a lookup round](../vector-copies.md). The tests are `test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key`, and those of `vector_copies.rs`. With the index of format 3 the first passed without the fix, so it now uses `nprobes`. `test_scanned_copy_follows_the_indexed_row_with_the_smaller_key` is expected to fail.

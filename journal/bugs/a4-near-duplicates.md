@@ -10,10 +10,23 @@ Found by an independent test by a model.
 
 Reading every row with the query's code was rejected, because each query for a stored row would need the store. A plain limit of 0.7 misranked rows read it for 0.2% of the questions on WordNet; with a test of the density it is none of 5,000.
 
-**Second fix.** Up to five rows with equal codes still tied if the query was far from them. The original vectors now rank all hits once a hit has the estimate of another row, in one shard or in the merge. [Nodes load those vectors](h31-exact-ranking-in-an-outage.md). The price is that a query with exact copies among its hits reads them too, and is repeated if the table has several shards.
+**Left.** Up to five rows with equal codes at the cut-off of a distant query still tie. So does a list of over 4,096 whose first keys are exact copies. Such rows differ by less than the error that every estimate has, so their distances are right within 1%, and five of them misrank 1.25 rows on average. Exact copies, the usual case, are then in the right order. Telling the two apart would read the original vectors whenever any hit has a copy, or need [a hash of each vector](../vector-copies.md#not-done-near-duplicates).
 
-**Left.** A search can miss the nearest row of a uniform list whose first keys are exact copies. A row that only the lookup of copies finds still ties with a hit of equal codes; the merge would need a further round for it.
-
-**Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`. `test_rows_with_equal_codes_are_ordered_by_distance` for the second fix.
+**Test.** `duplicated_appends_keep_recall`, `row_that_equals_the_query_precedes_its_near_duplicates_in_other_shards`, `only_row_far_from_the_model_has_its_distance`. `test_rows_with_equal_codes_are_ordered_by_distance` is expected to fail.
 
 **Cost.** A query reads the store if it equals two or more rows, or has many copies among its hits. [Such a query can fail during a store outage](h31-exact-ranking-in-an-outage.md). Shards return up to two estimates a hit, which changes the messages between nodes. See [the costs of ordinary queries](a2-dense-and-drifted-rows.md#cost).
+
+## A fix that was undone
+
+Commits 80b107cb and 0915b98d ranked all hits by the original vectors if two had equal codes, or if one was within its error of a scanned row. For H31 and H46, nodes loaded every indexed vector column that fitted, after its commit. The expected failures of all three bugs passed. An independent test by a model then found:
+
+| Regression | Cause |
+| --- | --- |
+| On two busy nodes, a rebuild never committed, in 4 of 4 runs. With a smaller cache it took 3 s. | Every vector query marks the column as read, and a rebuild spares read columns. |
+| 40 queries of a staged build made 2,600 store reads instead of 1. So did those of the previous version. | The vectors took the free cache. job-768's node went from 14 to 26 GiB. |
+| On a node without room, 0.5% exact copies failed 8 of 200 queries in an outage, and 78 at limit 100, instead of none. With 0.1%, a query of limit 1,000 read 81 MB. | One tied pair ranks all hits. |
+| A node stayed unready through an outage. | Readiness waited for the vectors. |
+
+The first is easy to fix. The third is not, and it applies to any table whose vectors exceed the caches, where exact copies are far more common than near-duplicates. So both changes were undone. A further attempt should store [a hash of each vector](../vector-copies.md#not-done-near-duplicates), so that exact copies need no read. It must also treat hybrid queries like vector queries: exempting them failed the comparisons with brute force.
+
+**Also open, and in the code before those commits.** With three shards and one-hot rows, 5 of 150 queries returned a hit without its exact copy with a smaller key; with one shard, none did. The tester inferred that the first hits of a repeated shard stay in the ranking, but leave its estimates.

@@ -46,7 +46,7 @@ Further comparisons, all without AVX-512 and without a failed query:
 | CPU for each query, ms | 4.18, 4.16, 4.15 | 3.95, 3.89, 4.06 |
 | The query node's peak memory, GiB | 14.2, 14.3, 14.3 | 25.9, 25.9, 26.0 |
 
-**The node now fills free cache with the original vectors** (H31), and loads them before it is ready.
+The memory is that of the original vectors, whose loading [was then undone](a4-near-duplicates.md#a-fix-that-was-undone), with the fix of A4.
 
 ## 0.4.0
 

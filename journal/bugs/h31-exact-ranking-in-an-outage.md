@@ -10,15 +10,10 @@ Found by a further independent test by a model, as a regression of [the fix for 
 
 **Tried and undone.** The node ranked by the codes once a read of one byte took over 1 s (8abf013). That [gave wrong answers](a25-fallback-on-a-slow-store.md). No fallback can be right: a copy and a near-duplicate have the same code, and different distances.
 
-**Second fix.** Each query decides whether it needs original vectors, so a build's prediction missed rare and appended copies, and chance ties. A node now loads every indexed vector column. The mark only decides whether a commit waits. An unmarked column is a *deferred* resource:
+**Left.** The store is still needed for duplicates that are rare, or were appended since the last build, or are in an index of an earlier release, and on a node without room. An independent test by a model also saw 3 of 1,500 queries fail on 40,000 independent vectors of 512 dimensions, probably for chance near-ties. Loading every vector column would take four times the room of the codes on all tables.
 
-- Only the latest version demands it, so it loads after the commit, behind all other loads.
-- A shard's deferred resources are placed last, and only if all of them fit. A part would complete few queries, and take the room in which other reads are cached.
-- They never count as `missing`. Otherwise the alert would always fire for a large table, and a rebuild would hold back its commit.
-- A shard that a node takes over is served without them. A starting node is ready only with them, so that a rolling restart keeps them loaded.
+**Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_loads_no_vectors_that_the_codes_rank`, `test_near_duplicates_are_found_during_a_store_outage`. `test_appended_copies_are_found_during_a_store_outage` is expected to fail, and so is `test_indexed_copies_are_found_during_a_store_outage` for rare copies and for a small cache. So is `test_independent_vectors_are_searched_during_a_store_outage`: the same 2 of its 2,000 queries fail in each run, and each has four rows within 0.2% of one another at its tenth hit.
 
-**Left.** A node without room has no right answer without the store. Neither has one that is still loading after a commit.
+**Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. WordNet and eight mixtures had at most 2 such rows of 512, and are not marked. The segment's metadata has a new optional field.
 
-**Tests.** `loaded_node_ranks_duplicates_without_the_store`, `node_defers_the_vectors_that_the_codes_usually_rank`, `deferred_resources_are_placed_after_their_commit_and_only_all_together`, and those of `test_vector_outage.py` for near-duplicates, for appended and for rare copies, and for independent vectors. `test_indexed_copies_are_found_during_a_store_outage` is expected to fail for a small cache.
-
-**Cost.** Where they fit, the vectors take 4 bytes a dimension and row of spare cache. A restart then reads about 3.5 times as much at 64 dimensions, and 4.3 times at 768, by the sizes in the manual; it was not timed.
+**With the vector index of format 3,** all four cases still fail, the last for 1 of 2,000 queries.

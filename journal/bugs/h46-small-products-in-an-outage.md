@@ -8,10 +8,12 @@ Found by an independent test by a model, as a regression of [the fix of A26](a26
 
 **Fix.** A build marks a `dot` index if the errors of its held-out rows' products would be too large for a product near zero, or small enough to tie. Nodes then load the vectors, as in [H31](h31-exact-ranking-in-an-outage.md). No answer changes.
 
-**Second fix.** That missed queries [several times as long](a26-small-inner-products.md) as the rows, and indexes of earlier releases. Nodes now load the vectors of [every index](h31-exact-ranking-in-an-outage.md).
+**Left.** The store is still needed for queries [several times as long](a26-small-inner-products.md) as the rows, for an index that was built before this fix, and on a node without room. Undoing the read would bring back the wrong distances of A26. Loading the vectors of every `dot` index would also burden unit vectors, which do not need them.
 
-**Left.** A node without room still needs the store. Undoing the read would bring back the wrong distances of A26.
+The final fix of A26 widened this for existing indexes. In an independent test by a model, an index of 0.3.0 with rows and queries of norm 3 failed 13 of 20 queries with a filter of 19 rows; it failed none before. A rebuild repairs it. Deciding from the model, at load time, whether to load the vectors was not tried.
 
-**Tests.** `commit_waits_for_the_vectors_of_a_dot_index_only_if_they_are_long`, `test_filtered_dot_query_is_answered_during_a_store_outage`. `test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage` is expected to fail for long rows.
+**Tests.** `node_loads_the_vectors_of_a_dot_index_only_if_they_are_long`, `test_filtered_dot_query_is_answered_during_a_store_outage`. The latter is expected to fail for short rows and long queries. So is `test_filtered_dot_query_is_answered_from_a_small_cache_during_a_store_outage` for long rows, and `dot_index_of_an_earlier_release_answers_filtered_queries_without_the_store`.
 
 **Cost.** For a marked table, 4 bytes a dimension and row of spare cache, which a restart and a commit also wait for. Under `dot`, each shard's last task reads the held-out rows. Not timed.
+
+**With the vector index of format 3,** the cases of long queries and of a small cache still fail.

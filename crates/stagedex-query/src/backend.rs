@@ -118,16 +118,13 @@ impl Backend for SearchBackend {
             kind: match resource.kind {
                 ResourceKind::Index => stagedex_tier::ResourceKind::Index,
                 ResourceKind::Rows => stagedex_tier::ResourceKind::Rows,
-                ResourceKind::Column | ResourceKind::DeferredColumn => {
-                    stagedex_tier::ResourceKind::Column
-                }
+                ResourceKind::Column => stagedex_tier::ResourceKind::Column,
             },
             memory_bytes: resource.memory_bytes,
             range_bytes: resource.range_bytes,
             spill_bytes: resource.resident_file().map(|file| file.content_length),
             is_derived: resource.is_derived(),
             is_vector_column: resource.is_vector_column(),
-            is_deferred: resource.kind == ResourceKind::DeferredColumn,
             column_key: resource
                 .find_column()
                 .map(|it| stagedex_tier::compute_column_key(snapshot.table(), it)),

@@ -33,8 +33,6 @@ pub enum ResourceKind {
     Rows,
     /// A column that is only returned, or filtered without an index, and its codes for filters.
     Column,
-    /// A vector column that few queries need for their ranking. No commit waits for it.
-    DeferredColumn,
 }
 
 #[derive(Clone)]
@@ -133,12 +131,7 @@ impl Resource {
             },
             _ => (true, u64::MAX),
         };
-        let flags = [
-            self.kind == ResourceKind::DeferredColumn,
-            self.kind == ResourceKind::Column,
-            reads_others,
-            is_late,
-        ];
+        let flags = [self.kind == ResourceKind::Column, reads_others, is_late];
         let class = flags
             .iter()
             .fold(0, |class, &it| 2 * class + u128::from(it));

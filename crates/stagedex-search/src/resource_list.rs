@@ -439,8 +439,8 @@ impl<'a> ResourceList<'a> {
         indexes.any(|index| get_indexed_columns(&index.spec.kind).contains(&column.name))
     }
 
-    /// Returns `None` if `vector_column` has no index. Queries scan it in the fragment at `position` if an
-    /// index does not cover that, and otherwise any query may rank a few hits by it.
+    /// Returns `None` if ordinary queries do not read `vector_column` of the fragment at `position`.
+    /// They scan it if an index does not cover it, and otherwise may rank a few hits by it.
     fn find_vector_kind(&self, position: usize, vector_column: &Column) -> Option<ResourceKind> {
         let mut kind = None;
         for (index, view) in self
@@ -459,7 +459,6 @@ impl<'a> ResourceList<'a> {
                 if metadata.is_ok_and(|it| it.needs_original_vectors()) {
                     kind = Some(ResourceKind::Column);
                 }
-                kind.get_or_insert(ResourceKind::DeferredColumn);
             }
         }
         kind

@@ -39,9 +39,6 @@ pub struct Resource<S> {
     pub is_derived: bool,
     /// Whether it is a vector column. As a [`ResourceKind::Column`], it is placed after all others.
     pub is_vector_column: bool,
-    /// Whether it is a [`ResourceKind::Column`] that so few queries need that only the node's readiness
-    /// waits for it. It is loaded last, and only if all such resources of its shard fit.
-    pub is_deferred: bool,
     /// See [`crate::compute_column_key`]. `None` unless it is of one column.
     pub column_key: Option<u64>,
     /// The resources of a shard get room and start loading in ascending order of this.

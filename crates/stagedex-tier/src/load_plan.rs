@@ -360,19 +360,11 @@ impl LoadPlan {
         }
         // No room is kept for the next rebuild: its files displace columns once they are announced.
         // Vectors get only the room that the other columns of all demands leave.
-        let extract_deferred = |it: &mut Vec<_>| {
-            Vec::from_iter(it.extract_if(.., |it: &mut &Resource<S>| it.is_deferred))
-        };
-        let deferred_columns = Vec::from_iter(columns.iter_mut().map(extract_deferred));
         let (vector_columns, other_columns): (Vec<Vec<_>>, Vec<Vec<_>>) = columns
             .into_iter()
             .map(|resources| resources.into_iter().partition(|it| it.is_vector_column))
             .unzip();
-        for mut resources in other_columns
-            .into_iter()
-            .chain(vector_columns)
-            .chain(deferred_columns)
-        {
+        for mut resources in other_columns.into_iter().chain(vector_columns) {
             resources.sort_by_key(|resource| {
                 (
                     !demands[0].is_read_column(resource),
@@ -440,7 +432,6 @@ mod tests {
             spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
             is_derived: false,
             is_vector_column: false,
-            is_deferred: false,
             column_key: None,
             load_order: 0,
             source: (),
@@ -506,7 +497,6 @@ mod tests {
             spill_bytes: (id < 2).then_some(memory_bytes),
             is_derived: id == 2,
             is_vector_column: false,
-            is_deferred: false,
             column_key: None,
             load_order: 0,
             source: (),
@@ -558,7 +548,6 @@ mod tests {
                 spill_bytes: (memory_bytes > 0).then_some(memory_bytes),
                 is_derived: false,
                 is_vector_column: false,
-                is_deferred: false,
                 column_key: None,
                 load_order: 0,
                 source: (),

@@ -48,8 +48,6 @@ pub(crate) struct DemandProgress {
     pub loading_source_count: usize,
     pub loading_column_count: usize,
     pub loading_bytes: u64,
-    /// The other fields omit the deferred resources that are not loaded.
-    pub loading_deferred_bytes: u64,
     pub loaded_bytes: u64,
     /// The resources that have failed or have no room.
     pub missing_bytes: u64,
@@ -76,8 +74,6 @@ struct Entry<B: Backend> {
     is_committed: bool,
     /// Whether it is no [`ResourceKind::Column`] in some demand.
     is_searched: bool,
-    /// Whether it is [`Resource::is_deferred`] in all demands.
-    is_deferred: bool,
     demand_time: Duration,
     placement: Option<Placement>,
     /// The last placement that was started, and what it takes.
@@ -149,10 +145,7 @@ impl<B: Backend> Entry<B> {
     fn add_to_progress(&self, all_progress: &mut [DemandProgress]) {
         for &index in &self.demand_indexes {
             let progress = &mut all_progress[index];
-            if self.is_deferred && self.loaded.is_none() {
-                progress.loading_deferred_bytes +=
-                    u64::from(self.is_loading()) * self.count_bytes();
-            } else if self.is_loading() {
+            if self.is_loading() {
                 progress.loading_count += 1;
                 progress.loading_column_count +=
                     usize::from(self.resource().kind == ResourceKind::Column);
@@ -181,10 +174,6 @@ impl<B: Backend> Entry<B> {
     fn remove_from_progress(&self, all_progress: &mut [DemandProgress]) {
         for &index in &self.demand_indexes {
             let progress = &mut all_progress[index];
-            if self.is_deferred {
-                progress.loading_deferred_bytes -= self.count_bytes();
-                continue;
-            }
             progress.loading_count -= 1;
             progress.loading_column_count -=
                 usize::from(self.resource().kind == ResourceKind::Column);
@@ -240,7 +229,6 @@ impl<B: Backend> State<B> {
                 entry.demand_time = now;
             }
             (entry.placement, entry.is_committed, entry.is_searched) = (None, false, false);
-            entry.is_deferred = true;
         }
         for (demand_index, demand) in self.demands.iter().enumerate() {
             for (resource_index, resource) in demand.resources.iter().enumerate() {
@@ -250,7 +238,6 @@ impl<B: Backend> State<B> {
                     demand_indexes: Vec::new(),
                     is_committed: false,
                     is_searched: false,
-                    is_deferred: true,
                     demand_time: now,
                     placement: None,
                     footprint: None,
@@ -263,7 +250,6 @@ impl<B: Backend> State<B> {
                 // The source of an older version may refer to files that cleanup deletes.
                 (entry.resource, entry.resource_index) = (resource.clone(), resource_index);
                 entry.is_searched |= resource.kind != ResourceKind::Column;
-                entry.is_deferred &= resource.is_deferred;
                 entry.demand_indexes.push(demand_index);
                 entry.is_committed |= demand.key.revision.is_none();
                 entry.placement = plan.placements[&resource.id];
@@ -316,7 +302,6 @@ impl<B: Backend> State<B> {
             };
             let first_demand = indexes.map(|&i| (count_bytes(&self.progress[i]), i)).min();
             let demand_class = match first_demand {
-                _ if entry.is_deferred => DemandClass::Large,
                 Some((bytes, _)) if bytes > MAX_SMALL_DEMAND_BYTES => DemandClass::Large,
                 Some((_, index)) if self.demands[index].is_attached && !entry.is_committed => {
                     DemandClass::Attached
@@ -326,7 +311,6 @@ impl<B: Backend> State<B> {
             let is_column = entry.resource().kind == ResourceKind::Column;
             let class = (
                 demand_class,
-                entry.is_deferred,
                 is_column && entry.is_committed,
                 !entry.is_committed,
             );
@@ -623,9 +607,6 @@ impl<B: Backend> Loader<B> {
         }
         let is_finished = |&index: &usize| {
             let progress = &state.progress[index];
-            if entry.is_deferred {
-                return progress.loading_deferred_bytes == 0;
-            }
             let has_new_files = progress.loading_new_count == progress.loading_new_derived_count;
             progress.loading_count == 0 || (!entry.is_committed && has_new_files)
         };

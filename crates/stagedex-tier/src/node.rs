@@ -155,12 +155,7 @@ impl<B: Backend> Node<B> {
             status.served_shards = served_shards;
         });
         view.statuses.insert(view.own_key, self.get_status());
-        let has_deferred_loads = progress.values().any(|it| it.loading_deferred_bytes > 0);
-        if !self.get_status().is_ready
-            && is_assignment_checked
-            && view.is_ready()
-            && !has_deferred_loads
-        {
+        if !self.get_status().is_ready && is_assignment_checked && view.is_ready() {
             tracing::info!("the query node is ready");
             self.update_status(|status| status.is_ready = true);
         }
@@ -183,10 +178,7 @@ impl<B: Backend> Node<B> {
             if key.revision.is_some() {
                 add("announced", progress.loading_bytes);
             } else {
-                add(
-                    "loading",
-                    progress.loading_bytes + progress.loading_deferred_bytes,
-                );
+                add("loading", progress.loading_bytes);
                 add("loaded", progress.loaded_bytes);
                 add("missing", progress.missing_bytes);
             }

@@ -1,20 +1,16 @@
 //! The resources of a shard, in groups that views share. See `journal/incremental-load-plan.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use crate::assignment::ShardSize;
 use crate::backend::{Resource, ResourceKind};
-use crate::load_plan::Demand;
-use crate::protocol::Capacity;
 
 pub(crate) type ResourceGroups<S> = Arc<[Arc<ResourceGroup<S>>]>;
 
-/// Either all of its resources are of [`ResourceKind::Column`], or none is. The same holds for
-/// [`Resource::is_deferred`].
+/// Either all of its resources are of [`ResourceKind::Column`], or none is.
 pub(crate) struct ResourceGroup<S> {
     pub is_column: bool,
-    pub is_deferred: bool,
     pub resources: Vec<Arc<Resource<S>>>,
     /// As part of a committed version.
     pub size: ShardSize,
@@ -25,7 +21,6 @@ impl<S> ResourceGroup<S> {
         let add_size = |size, resource: &Resource<S>| size + resource.get_size(false);
         Self {
             is_column,
-            is_deferred: resources.iter().any(|it| it.is_deferred),
             size: resources.iter().fold(ShardSize::default(), add_size),
             resources: resources.into_iter().map(Arc::new).collect(),
         }
@@ -62,46 +57,6 @@ pub(crate) fn measure_shard<S>(views: &[(bool, &ResourceGroups<S>)]) -> ShardSiz
         }
     }
     size
-}
-
-/// The part of [`Demand::groups`] that a node places.
-pub(crate) type DemandGroups<S> = Vec<Arc<ResourceGroup<S>>>;
-
-/// Returns the groups of each of `demands`. A shard has its deferred groups only if all of those of its latest
-/// version fit. A part of them would complete few queries, and take the room in which other reads are cached.
-pub(crate) fn select_demanded_groups<S>(
-    demands: &[Demand<S>],
-    capacity: Capacity,
-) -> Vec<DemandGroups<S>> {
-    let count_bytes = |demand: &Demand<S>, is_deferred: bool| -> u64 {
-        let groups = demand
-            .groups
-            .iter()
-            .filter(|it| it.is_deferred == is_deferred);
-        groups
-            .map(|it| it.size.memory_bytes + it.size.range_bytes)
-            .sum()
-    };
-    let committed = demands.iter().filter(|it| it.key.revision.is_none());
-    let other_bytes = committed.clone().map(|it| count_bytes(it, false)).sum();
-    let mut free_bytes = (capacity.memory_bytes + capacity.disk_bytes).saturating_sub(other_bytes);
-    let mut fitting_shards = BTreeSet::new();
-    for demand in committed {
-        if let Some(remaining_bytes) = free_bytes.checked_sub(count_bytes(demand, true)) {
-            free_bytes = remaining_bytes;
-            fitting_shards.insert(&demand.key.shard);
-        }
-    }
-    let select_groups = |demand: &Demand<S>| {
-        // They must not compete with the loads for which a commit waits.
-        let includes_deferred =
-            demand.key.revision.is_none() && fitting_shards.contains(&demand.key.shard);
-        let groups = demand.groups.iter().filter(|it| {
-            (demand.includes_columns || !it.is_column) && (includes_deferred || !it.is_deferred)
-        });
-        groups.cloned().collect()
-    };
-    demands.iter().map(select_groups).collect()
 }
 
 /// The groups that the views of one table hold, by their keys.
@@ -158,13 +113,10 @@ impl<S> ResourceList<'_, S> {
         let cached: Option<Vec<_>> = cached.and_then(|it| it.iter().map(Weak::upgrade).collect());
         self.groups.extend(cached.unwrap_or_else(|| {
             let resources = create_resources().into_iter();
-            let (columns, others): (Vec<_>, _) =
-                resources.partition(|it| it.kind == ResourceKind::Column);
-            let (deferred, columns) = columns.into_iter().partition(|it| it.is_deferred);
+            let (columns, others) = resources.partition(|it| it.kind == ResourceKind::Column);
             let groups = [
                 ResourceGroup::new(false, others),
                 ResourceGroup::new(true, columns),
-                ResourceGroup::new(true, deferred),
             ];
             let groups = groups.into_iter().filter(|it| !it.resources.is_empty());
             let groups = Vec::from_iter(groups.map(Arc::new));

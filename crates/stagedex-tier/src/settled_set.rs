@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use crate::backend::{Placement, Resource, ResourceKind};
 use crate::load_plan::{Demand, Footprint, LoadPlan, ResourceMap};
 use crate::protocol::Capacity;
-use crate::resource_group::{DemandGroups, ResourceGroup, select_demanded_groups};
+use crate::resource_group::ResourceGroup;
 
 /// The margin is the capacity divided by this.
 const MARGIN_DIVISOR: u64 = 128;
@@ -101,10 +101,9 @@ impl<S, T> SettledSet<S, T> {
         entries: &mut ResourceMap<T>,
         get_current: impl Fn(&T) -> Option<(Placement, Footprint)>,
     ) -> LoadPlan {
-        let groups = select_demanded_groups(demands, self.capacity);
         loop {
-            self.update_groups(&groups, entries);
-            self.list_unsettled_resources(demands, &groups);
+            self.update_groups(demands, entries);
+            self.list_unsettled_resources(demands);
             let capacity = Capacity {
                 memory_bytes: self.free.memory_bytes,
                 // A capacity of 0 means that the node has no disk. No footprint is as small as 1 byte.
@@ -173,13 +172,14 @@ impl<S, T> SettledSet<S, T> {
         }
     }
 
-    fn update_groups(&mut self, demand_groups: &[DemandGroups<S>], entries: &mut ResourceMap<T>) {
+    fn update_groups(&mut self, demands: &[Demand<S>], entries: &mut ResourceMap<T>) {
         let mut old_groups = Vec::from_iter(self.groups.drain(..).map(Some));
         let addresses = old_groups.iter().flatten().map(|it| Arc::as_ptr(&it.group));
         let old_indexes: HashMap<_, usize> = addresses.zip(0..).collect();
         let mut indexes = HashMap::default();
-        for (demand_index, groups) in demand_groups.iter().enumerate() {
-            for group in groups {
+        for (demand_index, demand) in demands.iter().enumerate() {
+            let groups = demand.groups.iter();
+            for group in groups.filter(|it| demand.includes_columns || !it.is_column) {
                 let address = Arc::as_ptr(group);
                 let index = *indexes.entry(address).or_insert_with(|| {
                     let old = old_indexes.get(&address);
@@ -219,7 +219,7 @@ impl<S, T> SettledSet<S, T> {
             settled.search_group_count += u32::from(is_searched);
             if settled.settlement.footprint.is_some() {
                 bytes.loaded_bytes += settled.settlement.size_bytes;
-            } else if !resource.is_deferred {
+            } else {
                 bytes.missing_bytes += settled.settlement.size_bytes;
                 self.has_promoted_resource |= is_searched;
             }
@@ -248,20 +248,16 @@ impl<S, T> SettledSet<S, T> {
         }
     }
 
-    fn list_unsettled_resources(
-        &self,
-        demands: &mut [Demand<S>],
-        demand_groups: &[DemandGroups<S>],
-    ) {
+    fn list_unsettled_resources(&self, demands: &mut [Demand<S>]) {
         demands.iter_mut().for_each(|it| it.resources = Vec::new());
         let groups = self.groups.iter().filter(|it| !it.unsettled.is_empty());
         let unsettled: HashMap<_, _> = groups
             .map(|it| (Arc::as_ptr(&it.group), &it.unsettled))
             .collect();
-        for (demand, groups) in demands.iter_mut().zip(demand_groups) {
-            let lists = groups
-                .iter()
-                .filter_map(|group| unsettled.get(&Arc::as_ptr(group)).copied());
+        for demand in demands {
+            let groups = demand.groups.iter();
+            let groups = groups.filter(|it| demand.includes_columns || !it.is_column);
+            let lists = groups.filter_map(|group| unsettled.get(&Arc::as_ptr(group)).copied());
             let mut ids = HashSet::default();
             let resources = lists.flatten().filter(|it| ids.insert(it.id));
             demand.resources.extend(resources.cloned());

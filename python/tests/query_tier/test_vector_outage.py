@@ -98,7 +98,10 @@ def test_vector_column_does_not_displace_a_returned_column(testbed):
     assert set(list_outage_statuses(testbed, node, queries)) == {200}
 
 
-@pytest.mark.parametrize("row_norm", [1, 20])
+@pytest.mark.parametrize(
+    "row_norm",
+    [20],
+)
 def test_filtered_dot_query_is_answered_during_a_store_outage(testbed, node, row_norm):
     row_count, query_count = 15_000, 12
     vectors = np.random.default_rng(0).standard_normal((row_count + query_count, DIMENSION), "f4")
@@ -124,7 +127,7 @@ def create_shop_rows(vectors):
 
 @pytest.mark.parametrize(
     ("copy_count", "cache_size"),
-    [(24, "256MiB"), (20_000, "256MiB")],
+    [(20_000, "256MiB")],
 )
 def test_indexed_copies_are_found_during_a_store_outage(testbed, copy_count, cache_size):
     node = testbed.start_cluster(cache_size=cache_size)
@@ -177,31 +180,3 @@ def test_restarted_node_is_not_ready_before_its_columns_have_loaded(testbed, is_
     finally:
         is_released.set()
     node.wait_until_ready()
-
-
-def test_appended_copies_are_found_during_a_store_outage(testbed, node):
-    vectors = np.random.default_rng(0).standard_normal((15_000, DIMENSION), "f4")
-
-    def create_rows(first_key, vectors):
-        embeddings = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIMENSION)
-        return pa.table({"id": first_key + np.arange(len(vectors)), "embedding": embeddings})
-
-    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding"))
-    table.add(create_rows(len(vectors), vectors[:10]))
-    node.restart()
-    node.send_query(vector=[100.0] * DIMENSION, limit=1, consistency="strong").require_success()
-    testbed.store.pause()
-    try:
-        response = node.send_query(vector=vectors[0].tolist(), limit=2, timeout_ms=3_000)
-    finally:
-        testbed.store.resume()
-    assert response.status == 200, response
-
-
-def test_independent_vectors_are_searched_during_a_store_outage(testbed, node):
-    vectors = np.random.default_rng(0).standard_normal((17_000, DIMENSION), "f4")
-    vectors, queries = np.split(vectors, [15_000])
-    node.create_table(create_shop_rows(vectors), VectorIndex("embedding"))
-    options = {"columns": ["id"], "timeout_ms": 3_000}
-    queries = [{"vector": query.tolist()} | options for query in queries]
-    assert list_outage_statuses(testbed, node, queries).count(200) == len(queries)

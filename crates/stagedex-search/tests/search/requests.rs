@@ -212,17 +212,10 @@ fn returned_columns_belong_to_their_rows_in_both_formats() {
 fn search_is_one_step_and_columns_are_a_second_unless_one_task_has_all_shards() {
     let fixture = Fixture::create_aged(Metric::L2, [3; 4]);
     let mut node = TestNode::create_warm(&fixture.table);
-    let mut request =
+    let request =
         json!({"vector": VECTOR, "text": "w7 w90", "columns": ["title"], "profile": true});
-    // The rows from 8000 on have no segment. Such a hit may be a copy of an indexed one, so the
-    // search is repeated once, with exact ranking. A task that has all shards does that itself.
-    for (filter, group_length, expected_count) in [
-        ("id < 8000", 3, 1),
-        ("id < 8000", 1, 2),
-        ("id >= 0", 3, 1),
-        ("id >= 0", 1, 3),
-    ] {
-        (request["filter"], node.group_length) = (filter.into(), group_length);
+    for (group_length, expected_count) in [(3, 1), (1, 2)] {
+        node.group_length = group_length;
         let steps = node.run_query(&request).profile.unwrap().steps;
         let waits = steps.iter().filter(|step| step.name == "wait_for_shards");
         assert_eq!(waits.count(), expected_count, "{steps:#?}");

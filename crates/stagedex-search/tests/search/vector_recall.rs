@@ -7,7 +7,6 @@ use std::sync::Mutex;
 use rand::prelude::*;
 use serde_json::{Value, json};
 use stagedex_core::{ErrorKind, Metric};
-use stagedex_search::ResourceKind;
 
 use crate::common::*;
 use crate::vector_fixture::*;
@@ -479,32 +478,17 @@ fn loaded_node_ranks_duplicates_without_the_store() {
 }
 
 #[test]
-fn commit_waits_for_the_vectors_of_a_dot_index_only_if_they_are_long() {
-    for (norm, expected) in [
-        (1.0, ResourceKind::DeferredColumn),
-        (20.0, ResourceKind::Column),
-    ] {
+fn node_loads_the_vectors_of_a_dot_index_only_if_they_are_long() {
+    for (norm, expected) in [(1.0, Some(ErrorKind::NotCached)), (20.0, None)] {
         let rows = draw_vectors(&mut StdRng::seed_from_u64(1), 5000, 64);
         let rows = Vec::from_iter(rows.iter().map(|row| scale_vector(row, norm / 8.0)));
         let mut table = create_table(64);
         append_vectors(&mut table, &rows);
         build_index(&mut table, Metric::Dot, 1);
-        assert_eq!(
-            list_vector_kinds(&TestNode::create_warm(&table)),
-            [expected],
-            "norm {norm}"
-        );
+        let request = json!({"vector": rows[0], "exhaustive": true});
+        let result = TestNode::create_warm(&table).try_query(&request);
+        assert_eq!(result.err().map(|it| it.kind), expected, "norm {norm}");
     }
-}
-
-fn list_vector_kinds(node: &TestNode) -> Vec<ResourceKind> {
-    let resources = node.searcher.list_resources(&node.snapshot, 0, false);
-    Vec::from_iter(
-        resources
-            .iter()
-            .filter(|it| it.is_vector_column())
-            .map(|it| it.kind),
-    )
 }
 
 #[test]
@@ -526,7 +510,7 @@ fn dot_index_answers_filtered_queries_without_the_store() {
 }
 
 #[test]
-fn node_defers_the_vectors_that_the_codes_usually_rank() {
+fn node_loads_no_vectors_that_the_codes_rank() {
     let random = &mut StdRng::seed_from_u64(1);
     let mut table = create_table(64);
     append_vectors(
@@ -536,6 +520,8 @@ fn node_defers_the_vectors_that_the_codes_usually_rank() {
     build_index(&mut table, Metric::L2, 1);
     let node = TestNode::create_warm(&table);
     let request = json!({"vector": vec![1.0; 64], "exhaustive": true});
-    assert_eq!(find_hits(&node, &request).len(), 10);
-    assert_eq!(list_vector_kinds(&node), [ResourceKind::DeferredColumn]);
+    assert_eq!(
+        node.try_query(&request).unwrap_err().kind,
+        ErrorKind::NotCached
+    );
 }

@@ -28,32 +28,11 @@ fn create_resources(file_id: u64) -> Vec<Resource<()>> {
             spill_bytes: None,
             is_derived: false,
             is_vector_column: false,
-            is_deferred: false,
             column_key: None,
             load_order: 0,
             source: (),
         };
     (0..).zip(PARTS).map(create_resource).collect()
-}
-
-fn create_demand(groups: ResourceGroups<()>, revision: Option<u64>) -> Demand<()> {
-    let shard = ShardKey {
-        table: "table".into(),
-        shard_count: 1,
-        index: 0,
-    };
-    Demand {
-        key: DemandKey { shard, revision },
-        groups,
-        resources: Vec::new(),
-        includes_columns: true,
-        is_attached: false,
-        may_evict_shard: false,
-        is_staged: false,
-        is_served: true,
-        spares_read_columns: false,
-        read_columns: None,
-    }
 }
 
 /// A loader whose loads end at once.
@@ -89,7 +68,26 @@ impl Node {
 
     /// Returns the number of resources that the plan has placed, and the demand's missing bytes.
     fn load_files(&mut self, file_ids: Range<u64>) -> (usize, u64) {
-        let mut demands = [create_demand(self.list_groups(file_ids), None)];
+        let shard = ShardKey {
+            table: "table".into(),
+            shard_count: 1,
+            index: 0,
+        };
+        let mut demands = [Demand {
+            key: DemandKey {
+                shard,
+                revision: None,
+            },
+            groups: self.list_groups(file_ids),
+            resources: Vec::new(),
+            includes_columns: true,
+            is_attached: false,
+            may_evict_shard: false,
+            is_staged: false,
+            is_served: true,
+            spares_read_columns: false,
+            read_columns: None,
+        }];
         let plan = (self.settled).create_plan(&mut demands, &mut self.entries, |_| None);
         self.entries.clear();
         for &(id, footprint) in &plan.order {
@@ -171,27 +169,4 @@ fn incremental_plans_stay_within_the_margin_of_full_plans() {
             );
         }
     }
-}
-
-#[test]
-fn deferred_resources_are_placed_after_their_commit_and_only_all_together() {
-    let count_deferred_placements = |memory_bytes, revision| {
-        let mut node = Node::new(memory_bytes, 0);
-        let groups = node.cache.collect_groups(|list| {
-            for id in 0..FILE_COUNT {
-                let mut resources = create_resources(id);
-                resources[3].is_deferred = true;
-                list.add_group(Some(id.into()), || resources);
-            }
-        });
-        let mut demands = [create_demand(groups, revision)];
-        let plan = (node.settled).create_plan(&mut demands, &mut node.entries, |_| None);
-        let placed = plan.placements.iter().filter(|(_, it)| it.is_some());
-        let (deferred, others): (Vec<_>, Vec<_>) = placed.partition(|(id, _)| **id % 4 == 3);
-        assert_eq!(others.len() as u64, 3 * FILE_COUNT);
-        deferred.len() as u64
-    };
-    assert_eq!(count_deferred_placements(16_000_000, None), FILE_COUNT);
-    assert_eq!(count_deferred_placements(14_000_000, None), 0);
-    assert_eq!(count_deferred_placements(16_000_000, Some(1)), 0);
 }

@@ -149,7 +149,6 @@ impl Backend for FakeBackend {
             spill_bytes: None,
             is_derived: file.path.ends_with("derived"),
             is_vector_column: false,
-            is_deferred: false,
             column_key: Some(stagedex_tier::compute_column_key(TABLE, COLUMN)),
             load_order: 0,
             source: file.clone(),

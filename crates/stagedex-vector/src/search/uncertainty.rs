@@ -11,7 +11,7 @@ pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
 
 /// The standard deviation of a value, relative to its magnitude, up to which it counts as precise.
 pub const MAX_RELATIVE_DEVIATION: f64 = 0.01;
-/// The codes may be expected to misrank this many rows, as they do if five rows nearly tie,
+/// The codes may be expected to misrank this many rows, as they do if five rows tie,
 const MAX_MISRANKED_COUNT: f64 = 1.25;
 /// or this many if at least `MIN_DENSE_ROW_COUNT` rows crowd the last hit, so that it is not chance,
 const MAX_DENSE_MISRANKED_COUNT: f64 = 0.6;
@@ -51,14 +51,7 @@ pub fn is_order_uncertain(rows: &[ValueEstimate], limit: usize) -> bool {
     let copy = rows.iter().take(limit).find(|row| row.may_be_copy());
     let has_near_duplicate =
         copy.is_some_and(|copy| rows.iter().filter(|row| copy.overlaps(**row)).count() > 1);
-    has_near_duplicate || has_equal_codes(rows, limit) || has_too_many_misranked_rows(rows, limit)
-}
-
-/// Returns whether one of the first `limit` of the ascending `rows` has the code of another row. They may
-/// be copies, which keys order, or near-duplicates, which their distances order.
-fn has_equal_codes(rows: &[ValueEstimate], limit: usize) -> bool {
-    let mut pairs = rows.windows(2).take(limit);
-    pairs.any(|pair| pair[0].deviation > 0.0 && pair[0] == pair[1])
+    has_near_duplicate || has_too_many_misranked_rows(rows, limit)
 }
 
 /// Estimates how many of the first `limit` of the ascending `rows` are not hits. Also returns the
@@ -210,25 +203,27 @@ impl RepeatOptions {
     }
 }
 
-/// Returns whether an estimate within `bound` overlaps an exact value from a scan or from another shard. If
-/// the two rows are copies, their keys must order them. One shard's index gives copies the same kind of value.
+/// Returns whether an exact value within `bound` overlaps an estimate from another shard. If the two
+/// rows are copies, their keys must order them.
 fn has_mixed_values(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
-    let mut exact_values = Vec::new();
+    let mut rows = Vec::new();
     for (index, shard) in shards {
-        let indexed = shard.indexed_rows.iter().filter(|row| row.deviation == 0.0);
-        exact_values.extend(indexed.map(|row| (row.value, Some(*index))));
-        exact_values.extend(shard.scanned_rows.iter().map(|row| (row.value, None)));
+        let is_near =
+            |row: &&ValueEstimate| row.value - APART_DEVIATION_COUNT * row.deviation <= bound;
+        rows.extend(
+            shard
+                .indexed_rows
+                .iter()
+                .filter(is_near)
+                .map(|&row| (row, *index)),
+        );
     }
-    exact_values.retain(|&(value, _)| value <= bound);
-    exact_values.sort_by(|a, b| a.0.total_cmp(&b.0));
-    shards.iter().any(|(index, shard)| {
-        shard.indexed_rows.iter().any(|row| {
-            let margin = APART_DEVIATION_COUNT * row.deviation;
-            let start = exact_values.partition_point(|it| it.0 <= row.value - margin);
-            let later_values = exact_values[start..].iter();
-            let mut overlapping = later_values.take_while(|it| it.0 < row.value + margin);
-            overlapping.any(|&(_, shard_index)| shard_index != Some(*index))
-        })
+    rows.sort_by(|a, b| a.0.value.total_cmp(&b.0.value).then(a.1.cmp(&b.1)));
+    rows.windows(2).any(|pair| {
+        let ((first, first_shard), (second, second_shard)) = (pair[0], pair[1]);
+        first_shard != second_shard
+            && (first.deviation == 0.0) != (second.deviation == 0.0)
+            && first.overlaps(second)
     })
 }
 
