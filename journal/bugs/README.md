@@ -108,6 +108,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
 | L120 | A `replace` applies a delete's filter to a widened column | Fixed | [1](l120-delete-filter-after-widening.md) |
 | L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
+| L122 | A `replace` lowers a row of a repeated key | Open | [1](l122-replace-lowers-a-repeated-key.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -162,7 +163,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A100 | Low recall under filters and after writes | Partly fixed | [1](a100-vector-recall.md), [2](n4-rebuild-forgets-sampled-queries.md) |
 | A101 | `collapse` restarts the ranks | Fixed | [1](a101-collapse-restarts-ranks.md) |
 | A102 | Alternatives match or rank wrongly | Fixed | [1](a102-rules-of-alternatives.md) |
-| A103 | One cell makes a CSV column text | Fixed | [1](a103-one-field-makes-a-column-text.md) |
+| A103 | One cell makes a CSV column text | Partly fixed | [1](a103-one-field-makes-a-column-text.md) |
 | A104 | A `vector_key` query misses its own write | Fixed | [1](a104-vector-key-misses-own-write.md) |
 | A105 | Large boosts overflow, and a facet's bound is rounded | Fixed | [1](a105-large-boosts-and-long-bounds.md) |
 | A106 | Quantities and highlights match wrongly | Fixed | [1](a106-quantities-and-highlights.md) |
@@ -352,7 +353,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Fixed | [1](p107-index-restore-after-a-purge.md) |
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
-| P109 | A purge ends a staged build of another index | Fixed | [1](p109-purge-ends-a-staged-build.md) |
+| P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
