@@ -108,7 +108,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L119 | An Iceberg partition value replaces or misses a field | Fixed | [1](l119-iceberg-partition-values.md) |
 | L120 | A `replace` applies a delete's filter to a widened column | Fixed | [1](l120-delete-filter-after-widening.md) |
 | L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
-| L122 | A `replace` lowers a row of a repeated key | Open | [1](l122-replace-lowers-a-repeated-key.md) |
+| L122 | A `replace` lowers a row of a repeated key | Fixed | [1](l122-replace-lowers-a-repeated-key.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |

@@ -60,7 +60,8 @@ impl KeyState {
     /// `compare` orders a value of the table and one of the source. Returns `None` if the source would
     /// replace a write that it may not reflect.
     fn decide_rows(&self, compare: &dyn Fn(usize, usize) -> Ordering) -> Option<Decision> {
-        let unchanged = self.unchanged.zip(self.source);
+        // A deleted row of the source counts only if the key has no other there.
+        let unchanged = self.unchanged.zip(self.live_source.or(self.source));
         if unchanged.is_some_and(|(stored, source)| compare(stored, source).is_gt()) {
             return Some(Decision::Table);
         }
@@ -277,7 +278,7 @@ impl<'a> KeyResolver<'a> {
         let (mut list, mut is_first_scan) = (KeyList::new(files), true);
         // Scans the table's side for its written rows, and for those that exceed their key's in `batches`.
         let mut compare_chunk = |batches: Vec<RowBatch>| {
-            let (greatest, values) = find_greatest_values(batches, &parameters.if_greater)?;
+            let (greatest, values) = find_greatest_values(batches, parameters)?;
             let finds_written_rows = std::mem::take(&mut is_first_scan);
             self.scan_side(Side::Table, partition, &mut |batch| {
                 let keys = read_keys(&batch)?;
@@ -436,17 +437,23 @@ impl<'a> KeyResolver<'a> {
     }
 }
 
-/// Returns for each key of `batches` the index of its greatest value, and the values if there are any.
+/// Returns for each key of `batches`, which are of the source, the index of its greatest value, and the
+/// values if there are any. As in [`KeyState::decide_rows`], a live row exceeds every deleted one.
 fn find_greatest_values(
     batches: Vec<RowBatch>,
-    if_greater: &str,
+    parameters: &ResolutionParameters,
 ) -> Result<(HashMap<Key, usize>, Option<ArrayRef>)> {
     if batches.is_empty() {
         return Ok((HashMap::new(), None));
     }
-    let values = concat_order_values(&batches, if_greater)?;
+    let values = concat_order_values(&batches, &parameters.if_greater)?;
+    let addresses = batches.iter().flat_map(|it| &it.addresses);
+    let is_live = Vec::from_iter(addresses.map(|&it| !parameters.deletions.deleted.contains(it)));
     let mut greatest = HashMap::<Key, usize>::with_capacity(values.len());
-    let (compare, mut index) = (compare_order_values(&values, &values)?, 0);
+    let (compare_values, mut index) = (compare_order_values(&values, &values)?, 0);
+    let compare = |left: usize, right: usize| {
+        (is_live[left].cmp(&is_live[right])).then_with(|| compare_values(left, right))
+    };
     for batch in batches {
         let keys = read_keys(&batch)?;
         for row in 0..batch.addresses.len() {

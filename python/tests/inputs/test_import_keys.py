@@ -102,6 +102,26 @@ def test_replace_decides_on_all_rows_of_a_key(
     assert status["discarded_row_count"] == discarded_count
 
 
+@pytest.mark.parametrize("is_staged", [False, True])
+@pytest.mark.parametrize("text", ["tag = 'd'", "id = 1 AND tag = 'd'"])
+@pytest.mark.parametrize(("stored_tag", "expected"), [("d", "a"), ("b", "ab")])
+def test_replace_compares_the_rows_that_a_delete_leaves(
+    table, write_source, stored_tag, expected, text, is_staged
+):
+    """The filter matches the greatest row of the source, and with tag "d" also the table's."""
+    since_version = table.add(create_rows((1, "a", 5), (1, stored_tag, 8)))["version"]
+    source = write_source(create_rows((1, "x", 4), (1, "d", 9)))
+    if not is_staged:
+        table.delete(text)
+    job = table.import_parquet(source, since_version=since_version, publish="manual", **OPTIONS)
+    job.wait()
+    if is_staged:
+        table.delete(text)
+    assert job.publish()["discarded_row_count"] == 2
+    assert read_tags(table) == expected
+    assert table.verify()["ok"]
+
+
 @pytest.mark.parametrize("staged_write_count", [0, 1, 2])
 @pytest.mark.parametrize(("revision", "state"), [(9, "committed"), (10, "conflict")])
 def test_replace_revives_no_row_that_was_updated_and_deleted(

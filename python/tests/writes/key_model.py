@@ -109,9 +109,10 @@ class TableModel:
         source = select_key(export.rows, key)
         unchanged = [row for row in stored if row["tag"] in export.unchanged_tags]
         written = [row for row in stored if row["tag"] not in export.unchanged_tags]
-        if source and unchanged and get_greatest(unchanged) > get_greatest(source):
-            return stored
+        compared = source
         source = [row for row in source if row["tag"] not in export.deleted_tags]
+        if compared and unchanged and get_greatest(unchanged) > get_greatest(source or compared):
+            return stored
         if not source or (key in export.matched_keys and not unchanged):
             return written
         if unchanged and key in export.updated_keys:

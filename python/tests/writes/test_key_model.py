@@ -12,7 +12,7 @@ from harness import IMPORT_PREFIX, run_concurrently
 from harness.data import encode_parquet
 from stagedex import InvalidInputError, ScalarIndex, TextIndex
 
-from .key_model import RefusedWriteError, TableModel, check_omitted_values
+from .key_model import RefusedWriteError, TableModel, check_omitted_values, get_greatest, select_key
 
 KEY_COUNT, NIGHT_COUNT = 12, 12
 
@@ -256,6 +256,38 @@ def test_replace_with_an_exact_export_changes_no_row(testbed, seed):
     for _ in range(NIGHT_COUNT):
         scenario.run_night(is_exact=True)
     assert scenario.counts["committed"] > 0
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_replace_lowers_no_key_after_deletes_by_filter(testbed, seed):
+    """Each filter matches rows of many keys: in the table, in the source or in both."""
+    scenario = Scenario(testbed, seed)
+    generator, model, table, keys = scenario.generator, scenario.model, scenario.table, range(200)
+
+    def create_rows():
+        row_keys = generator.choices(keys, k=3 * len(keys))
+        return [scenario.create_row(key, generator.randrange(8), ()) for key in row_keys]
+
+    def delete_color(color):
+        table.delete(f"color = {color}")
+        model.delete_rows(lambda row: row["color"] == color)
+
+    rows = create_rows()
+    model.append_rows(rows)
+    options = {"since_version": table.add(rows)["version"], "publish": "manual"}
+    model.start_export(create_rows())
+    source = scenario.upload_source(model.export.rows)
+    delete_color(0)
+    job = table.import_parquet(source, mode="replace", if_greater="revision", **options)
+    job.wait()
+    scenario.assert_rows(model.resolve_export("revision"), job.build_id)
+    delete_color(1)
+    stored_rows = model.rows
+    scenario.check_commit(job.publish(), model.resolve_export("revision"))
+    # This holds whatever the model's rules for a key are.
+    for key in {row["id"] for row in stored_rows} & {row["id"] for row in model.rows}:
+        before, after = (get_greatest(select_key(it, key)) for it in (stored_rows, model.rows))
+        assert after >= before
 
 
 def test_model_keeps_all_rows_after_an_exact_export():
