@@ -48,6 +48,16 @@ Further comparisons, all without AVX-512 and without a failed query:
 
 The memory is that of the original vectors, whose loading [was then undone](a4-near-duplicates.md#a-fix-that-was-undone), with the fix of A4.
 
+ee1712b2 has that undone, and the fixes of M102 and P100. Its runs lie within those of 0.5.0, and both follow the time that the host withheld.
+
+| Figure | 0.5.0 | ee1712b2 |
+| --- | --- | --- |
+| Commit, s | 45.7, 32.6, 26.7 | 35.1, 25.4, 32.3 |
+| p99, ms | 165, 41, 32 | 70, 33, 78 |
+| CPU for each query, ms | 4.20, 3.88, 3.59 | 4.04, 3.62, 3.96 |
+| The query node's peak memory, GiB | 14.3, 14.3, 14.3 | 14.3, 14.4, 14.3 |
+| The cores' wait for the host, s | 37.9, 1.4, 0.7 | 8.9, 0.3, 6.2 |
+
 ## 0.4.0
 
 Release 0.3.0 (1f884f6) and 8d0a136 ran alternately, three times each, on an otherwise idle virtual machine with 32 cores of AMD EPYC, with the file store on tmpfs. The figures are medians and ranges, and cover all fixes up to that commit together.

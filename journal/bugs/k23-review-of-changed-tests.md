@@ -92,3 +92,16 @@ One build reverted all four fixes.
 | `adopted_index_replaces_only_an_existing_one_of_the_same_definition` | The commit's `is_adopted` | The same definition conflicts |
 | `a_part_may_have_a_column_that_was_added_after_an_earlier_part` | The added columns in `upload_part_rows` | The column does not exist |
 | `keys_beyond_the_pool_wait_for_those_of_other_requests` | The pool in `charge_keys` | The third request does not wait |
+
+## Reviews of 24fbec46 to a71bd3aa
+
+Three models that wrote none of the changes read the changed tests.
+
+| Test | Finding | Outcome |
+| --- | --- | --- |
+| `test_hung_endpoint_does_not_make_the_tables_of_another_stale` | **Looser:** 300 s of staleness instead of 2 | A simulation allows 1 s, and fails if a poll waits for all endpoints. |
+| `test_missing_index_file_of_an_idle_table_ejects_no_node` | **Looser:** one node's log instead of three nodes' readiness | `unreadable_index_file_of_an_idle_table_ejects_no_node` checks that readiness. |
+| `test_rebuild_on_a_full_tier_waits_for_fewer_queries_and_says_why` | **Looser:** it repeats builds until one waits | Unchanged |
+| The expected failures of H108 and H122 | Replaced by tests of the file store, which drop no table | Unchanged. H108's scripts, which do, pass. |
+| `test_rebuild_calibrates_for_queries_unlike_the_rows` | It requires a recall of 0.97 and a wider search, but no longer a rise | Unchanged: the recall is 0.983 before the rebuild. |
+| The simulation in which a purge ended a staged build | Rightly replaced: it asserted P109. | |

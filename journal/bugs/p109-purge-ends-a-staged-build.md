@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Tests.** `test_staged_build_survives_a_purge_of_another_index`, and `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict.
 
-**Left, from an independent test by a model.** Of 48 publications during a purge, 7 ended the purge in `conflict`, and 1 the build. A staged build that survives a purge also retains the purged rows until it ends. And a whole restore across two `replace`s starts a compaction that is not due; its rows are right.
+**Left, from an independent test by a model.** Of 96 publications during a purge, 16 ended the purge in `conflict`, and 2 the build. A staged build that survives a purge also retains the purged rows until it ends. And a whole restore across two `replace`s starts a compaction that is not due; its rows are right.
