@@ -331,10 +331,21 @@ def prepare_requests(testbed):
     return nodes, requests
 
 
+def load_chinese_dictionary(node):
+    """Return the memory that `node` keeps from its first Chinese text on."""
+    initial_bytes = measure_working_bytes(node)
+    rows = [{"id": 2, "body": "\u7ea2\u8272\u7684\u978b\u5b50"}]
+    node.send_post("/v1/tables/new_han/append", rows, timeout=TIMEOUT).require_success()
+    return max(0, measure_working_bytes(node) - initial_bytes)
+
+
 def test_requests_near_their_limits_stay_within_memory_and_end_with_their_client(testbed):
     nodes, requests = prepare_requests(testbed)
+    # Only the first node receives writes.
+    max_bytes = [MAX_RETAINED_BYTES + load_chinese_dictionary(nodes[0]), MAX_RETAINED_BYTES]
+    print(f"limits of the retained bytes: {max_bytes}")
     expected = run_probes(nodes[0])
     assert list_violations(nodes, requests) == []
     assert run_probes(nodes[0]) == expected
-    for node in nodes:
-        assert poll_until(lambda node=node: measure_working_bytes(node) <= MAX_RETAINED_BYTES, 300)
+    for node, limit in zip(nodes, max_bytes, strict=True):
+        assert poll_until(lambda node=node, limit=limit: measure_working_bytes(node) <= limit, 300)
