@@ -24,4 +24,4 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 
 **Cost.** A write on a full node can get 429 or 413 where it exceeded the limit. A row that already has over 32 MiB accepts only updates that bring it below that.
 
-**The test near the limits** allows a node to keep 32 MiB after all requests. With the append of Chinese text, which it had omitted until this fix, one node kept 32.05 MiB. That append leaves 19 MiB for the tokenizer's dictionary, which a process loads once. The test now loads it first with five characters, and allows what that took besides the 32 MiB. Of the other writes, three leave 3 to 4 MiB and one 2 MiB, probably in the writer's cache of footers.
+**The test near the limits** allows a node to keep 32 MiB after all requests. With the append of Chinese text, which it had omitted until this fix, one node kept 32.05 MiB. That append leaves 19 MiB for the tokenizer's dictionary, which a process loads once. The test now loads it first with five characters, and allows what that took, up to 20 MiB, besides the 32 MiB. So it no longer covers a first load during a long append. Of the other writes, three leave 3 to 4 MiB and one 2 MiB, probably in the writer's cache of footers.

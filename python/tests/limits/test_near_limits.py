@@ -40,6 +40,7 @@ DISCONNECT_CPU_SECONDS = [(3, 4), (0.1, 1)]
 # The promise is 1 s. The debug build that tests use is less optimized.
 MAX_OVERRUN_CPU_SECONDS = 2
 MAX_RETAINED_BYTES = 32 << 20
+MAX_DICTIONARY_BYTES = 20 << 20
 # These load shards and watch the resident size, also without a request.
 BACKGROUND_THREAD_NAMES = ("load", "store-read", "stagedex")
 CLOCK_TICKS_PER_SECOND = 100
@@ -336,7 +337,7 @@ def load_chinese_dictionary(node):
     initial_bytes = measure_working_bytes(node)
     rows = [{"id": 2, "body": "\u7ea2\u8272\u7684\u978b\u5b50"}]
     node.send_post("/v1/tables/new_han/append", rows, timeout=TIMEOUT).require_success()
-    return max(0, measure_working_bytes(node) - initial_bytes)
+    return min(max(0, measure_working_bytes(node) - initial_bytes), MAX_DICTIONARY_BYTES)
 
 
 def test_requests_near_their_limits_stay_within_memory_and_end_with_their_client(testbed):
