@@ -25,3 +25,5 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 **Cost.** A write on a full node can get 429 or 413 where it exceeded the limit. A row that already has over 32 MiB accepts only updates that bring it below that.
 
 **The test near the limits** allows a node to keep 32 MiB after all requests. With the append of Chinese text, which it had omitted until this fix, one node kept 32.05 MiB. That append leaves 19 MiB for the tokenizer's dictionary, which a process loads once. The test now loads it first with five characters, and allows what that took, up to 20 MiB, besides the 32 MiB. So it no longer covers a first load during a long append. Of the other writes, three leave 3 to 4 MiB and one 2 MiB, probably in the writer's cache of footers.
+
+**Open.** Of three runs of that test on a busy machine, two failed. In one, the last probe, which had succeeded before the large requests, got 413: "it needs 210 MiB of memory or more, but --memory-limit leaves it 156 MiB". In the other, a delete got 429 without any concurrent request. No run exceeded the limit; the highest peak was 546 of 576 MiB. The cause is not confirmed. The pool's charge for fragmentation, which M101's fix added, is the first suspect. Until this is fixed the test is expected to fail, so it does not guard the peak either.
