@@ -79,7 +79,7 @@ A third model that wrote none of the changes read the changed and removed test l
 
 K23 stays partly fixed, for two tests:
 
-- `copies_of_one_vector_are_compared_once` still finds 9 of 10. Its original assertion is back as `filtered_query_near_copies_finds_all_neighbors_at_the_defaults`, which is expected to fail.
+- `copies_of_one_vector_are_compared_once` still found 9 of 10. It was [restored later](k23-loosened-tests.md#loosened-by-050).
 - `stagedex-check` still gives `verify` 30 s instead of 7. The check on many machines has not run again.
 
 ## Tests seen to fail without their fix

@@ -296,26 +296,14 @@ fn copies_of_one_vector_are_compared_once() {
     assert!(list_row_numbers(&hits).all(|row| row % 2 == 0));
     let filter = RowPredicate(0.5, |row| row % 2 == 1 || row > 39_990);
     let expected = Vec::from_iter(list_row_numbers(&index.search_exactly(&query, 10, &filter)));
-    // The first four rows are copies. The defaults may miss one of the others.
-    for (nprobes, count) in [(None, 4), (Some(u32::MAX), 10)] {
+    for nprobes in [None, Some(u32::MAX)] {
         let query = VectorQuery {
             nprobes,
             ..create_query(&query, 10)
         };
         let hits = index.search(&query, &filter).hits;
-        assert_eq!(
-            Vec::from_iter(list_row_numbers(&hits[..count])),
-            expected[..count]
-        );
+        assert_eq!(Vec::from_iter(list_row_numbers(&hits)), expected);
     }
-    assert!(index.measure_recall(&[query], &filter) >= 0.9);
-}
-
-#[test]
-fn filtered_query_near_copies_finds_all_neighbors_at_the_defaults() {
-    let (index, original) = build_index_with_copies(generate_vectors(40_000, 32, 14));
-    let query: Vec<_> = original.iter().map(|value| value + 0.01).collect();
-    let filter = RowPredicate(0.5, |row| row % 2 == 1 || row > 39_990);
     assert_eq!(index.measure_recall(&[query], &filter), 1.0);
 }
 
@@ -396,6 +384,13 @@ fn queries_of_a_wide_cluster_do_not_scan_all_wide_clusters() {
     // larger table is 4 of those 50 clusters.
     check_wide_clusters(100_000, 17_000);
     check_wide_clusters(850_000, 22_000);
+}
+
+/// An expected failure (K23): the limit that format 2 met is below the minimum scan.
+#[test]
+#[should_panic(expected = "rows a query")]
+fn known_issue_queries_of_a_wide_cluster_scan_at_most_three_wide_clusters() {
+    check_wide_clusters(100_000, 2_000);
 }
 
 fn check_wide_clusters(row_count: usize, max_scanned_count: u64) {

@@ -9,6 +9,31 @@ use crate::fixture::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
+    let vector = generate_vector(&mut StdRng::seed_from_u64(1));
+    check_cold_queries(vec![
+        (json!({"vector": vector}), "vectors"),
+        (json!({"text": "w120 w250"}), "words"),
+        (json!({"phrase": "w30 w200"}), "words"),
+        (
+            json!({"vector": vector, "text": "w250", "candidate_count": 10}),
+            "vectors",
+        ),
+        (json!({"text": "w250", "filter": "category = 7"}), "words"),
+    ])
+    .await;
+}
+
+/// An expected failure (K23): each of the 100 rescored vectors is in another block of 64 KiB, and
+/// this index has only about 300.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "over a third of the index")]
+async fn known_issue_cold_hybrid_query_reads_under_a_third_of_the_index() {
+    let vector = generate_vector(&mut StdRng::seed_from_u64(1));
+    check_cold_queries(vec![(json!({"vector": vector, "text": "w250"}), "vectors")]).await;
+}
+
+/// Runs each request twice on a cold node, and limits its reads by the size of the named index.
+async fn check_cold_queries(requests: Vec<(serde_json::Value, &str)>) {
     let mut fixture = Fixture::new().await;
     fixture.append(&generate_rows(0..300_000), 100_000).await;
     fixture.build(create_all_specs(Metric::L2)).await;
@@ -20,17 +45,7 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
         let files = index.unwrap().iterate_files();
         files.map(|file| file.content_length).sum()
     };
-    let vector = generate_vector(&mut StdRng::seed_from_u64(1));
-    for (mut request, index_name) in [
-        (json!({"vector": vector}), "vectors"),
-        (json!({"text": "w120 w250"}), "words"),
-        (json!({"phrase": "w30 w200"}), "words"),
-        (
-            json!({"vector": vector, "text": "w250", "candidate_count": 10}),
-            "vectors",
-        ),
-        (json!({"text": "w250", "filter": "category = 7"}), "words"),
-    ] {
+    for (mut request, index_name) in requests {
         request["version"] = manifest.version.number.into();
         let engine = fixture.start_engine(16 << 20).await;
         // Until the node has seen the latest version, it would load the queried one.
@@ -42,10 +57,10 @@ async fn cold_query_reads_ranges_once_and_gives_the_warm_answer() {
             assert_eq!(actual.rows.get(), expected.rows.get(), "{request}");
             read_bytes.push(engine.get_cache_statistics().store_read_bytes);
         }
-        // Each rescored vector is in another block of 64 KiB, and this index has only about 300.
-        let divisor = if index_name == "vectors" { 2 } else { 3 };
-        let max_bytes = count_index_bytes(index_name) / divisor;
-        assert!(read_bytes[0] < max_bytes, "{request}: {read_bytes:?}");
+        assert!(
+            read_bytes[0] < count_index_bytes(index_name) / 3,
+            "{request} read {read_bytes:?} bytes, over a third of the index"
+        );
         assert_eq!(read_bytes[0], read_bytes[1], "{request}");
     }
 }
