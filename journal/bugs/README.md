@@ -109,6 +109,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L120 | A `replace` applies a delete's filter to a widened column | Fixed | [1](l120-delete-filter-after-widening.md) |
 | L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
 | L122 | A `replace` lowers a row of a repeated key | Fixed | [1](l122-replace-lowers-a-repeated-key.md) |
+| L123 | An upsert keeps `day=-10` over `day=-9` | Fixed | [1](l123-negative-partitions-apply-by-magnitude.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -175,6 +176,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A112 | Totals change the rows of a vector page | Fixed | [1](a112-totals-change-vector-pages.md) |
 | A113 | A dropped table is served during an upgrade | Fixed | [1](a113-stale-reads-under-an-earlier-leader.md) |
 | A114 | An unsigned integer makes a column of CSV text | Fixed | [1](a114-unsigned-integers-become-text.md) |
+| A115 | A timestamp without a zone is compared as UTC | Fixed | [1](a115-local-time-is-compared-as-utc.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -355,6 +357,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
 | P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
+| P111 | Files must agree on a very large struct | Open | [1](p111-struct-that-exceeds-the-example.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |

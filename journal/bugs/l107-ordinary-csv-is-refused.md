@@ -50,3 +50,16 @@ A column of dates stays a `string`, so the `""` of an earlier file, or of JSON, 
 **Tests.** In `test_csv.py`, the new cases of `test_ordinary_column_is_inferred`, and `test_quoted_empty_field_*`.
 
 **Cost.** `1.20` beside `1.3` is stored as 1.2, as in 0.5.0. A stored `""` of CSV can turn null.
+
+## The header as evidence
+
+Equal fields can still differ in their column's name. An inferred column that is named `release`, or whose last word is `version`, now refuses `3.10` even beside only `3.11`. `conversion` and `co2_release` are no such names, and `1.00` beside `1.50` is padding. It is refused, not made text, since the name may mislead. `test_version_cannot_lose_a_trailing_zero` failed without it. This narrows the bug and does not end it: the expected failure now has a neutral name.
+
+Two other changes were examined, and not built. Each case has an expected failure in `test_csv_issues.py`.
+
+| Change | Why not |
+| --- | --- |
+| Read the stored `""` as null once dates follow | Fragments and indexes null it by seeing another type, but a column of dates stays `string`, and may also hold a real `""` of JSON. Widening it to `Date32` instead would make the type of results depend on the order of files. |
+| Keep `""` in a file that quotes every field | It is null for pandas' `QUOTE_ALL`. Each date column that starts empty would then keep empty strings, by the row above. |
+
+`38,40` among semicolons stays 38.4 in a column that has numbers, also if they all were integers. A refusal would meet the first `1,5` in each column of quantities, whose type can no longer be declared. Among commas it is refused. `test_numeric_column_takes_a_decimal_comma_only_among_semicolons` records both.

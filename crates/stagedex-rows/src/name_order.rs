@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 /// Returns a key for each of `paths`, by which numbers sort by value. A word that has the same length
 /// in all paths sorts by bytes, since it may be hexadecimal or a ULID.
 pub fn create_sort_keys<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<PathBuf> {
-    let names = Vec::from_iter(paths.map(Path::to_string_lossy));
+    let names = Vec::from_iter(paths.map(encode_negative_partitions));
     let mut word_lengths = BTreeMap::<usize, BTreeSet<usize>>::new();
     for (index, word) in names.iter().flat_map(|name| split_words(name).enumerate()) {
         if word.bytes().any(|byte| byte.is_ascii_digit()) {
@@ -32,10 +32,10 @@ pub fn sort_by_name<T>(items: Vec<T>, get_path: impl Fn(&T) -> &Path) -> Vec<T> 
 /// Whether `earlier`, whose key precedes that of `later`, is the older name under both orders: its bytes
 /// precede too, or the names first differ in a counter that has gained digits.
 pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
-    if earlier <= later {
+    let names = [earlier, later].map(encode_negative_partitions);
+    if Path::new(&names[0]) <= Path::new(&names[1]) {
         return true;
     }
-    let names = [earlier, later].map(Path::to_string_lossy);
     let [left_runs, right_runs] = names
         .each_ref()
         .map(|name| Vec::from_iter(split_runs(name)));
@@ -54,6 +54,19 @@ pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
             && left_suffix.eq(right_suffix)
             && !is_fraction
     })
+}
+
+/// Returns `path` with a complement of fixed length for the digits of each partition such as `day=-10`,
+/// which then precedes `day=-9`. In any other name, a hyphen is no sign.
+fn encode_negative_partitions(path: &Path) -> String {
+    let encode_segment = |segment: &str| {
+        let (name, digits) = segment.split_once("=-")?;
+        let magnitude: u64 = digits.parse().ok()?;
+        Some(format!("{name}=-{:020}", u64::MAX - magnitude))
+    };
+    let text = path.to_string_lossy();
+    let segments = text.split('/');
+    Vec::from_iter(segments.map(|it| encode_segment(it).unwrap_or_else(|| it.to_owned()))).join("/")
 }
 
 /// Splits `text` between digits and other characters.

@@ -196,6 +196,17 @@ def test_numbered_partitions_apply_by_value(table, tmp_path, run_command):
     assert read_values(table, "revision") == [2]
 
 
+@pytest.mark.parametrize("days", [[-10, -9], [-2, -1], [-100, -10, -9, -1, 0, 9, 10]], ids=str)
+@pytest.mark.parametrize("has_one_argument", [False, True])
+def test_negative_partitions_apply_by_value(table, tmp_path, run_command, days, has_one_argument):
+    names = [f"day={day}/hour={hour}/rows" for day in days for hour in (9, 10)]
+    write_revisions(tmp_path / "changes", names)
+    arguments = ["changes"] if has_one_argument else [f"changes/day={day}" for day in days]
+    run_command("upsert", table.name, *arguments).check_returncode()
+    assert read_values(table, "day") == [days[-1]]
+    assert read_values(table, "revision") == [len(names) - 1]
+
+
 def test_upsert_refuses_a_glob_that_puts_10_before_2(table, tmp_path, run_command):
     names = sorted(path.name for path in write_revisions(tmp_path, ORDERED_NAMES[0]))
     assert "day-11.jsonl precedes day-2.jsonl" in run_command("upsert", table.name, *names).stderr

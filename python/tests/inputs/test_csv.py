@@ -188,6 +188,16 @@ def test_decimal_comma_is_accepted_once_a_field_or_the_type_excludes_a_list(tabl
     assert [row["price"] for row in read_rows(table)] == [38.4, 5.0, 42.44]
 
 
+@pytest.mark.parametrize("earlier", ["36", "36.5"])
+def test_numeric_column_takes_a_decimal_comma_only_among_semicolons(
+    table, write_csv, read_refusal, earlier
+):
+    write_csv(f"id,price\n1,{earlier}\n")
+    assert 'row 0 (line 2), column "price": found "38,40"' in read_refusal('id,price\n2,"38,40"\n')
+    write_csv("id;price\n2;38,40\n")
+    assert [row["price"] for row in read_rows(table)] == [float(earlier), 38.4]
+
+
 def test_long_names_count_toward_the_decoded_size(node):
     node.create_table()
     names = ["id", *(f"{index:04}" + "n" * 4090 for index in range(1023))]
@@ -347,6 +357,12 @@ def test_json_takes_any_17_digits_of_a_float(table, write_csv):
         *((["2024-01-31", "2024-02-01", odd], odd) for odd in ["3/4/2024", "N/A", "soon", "45322"]),
         (["2024-01-31 12:00:00", "2024-02-01 12:00:00", "2024-02-30x"], "2024-02-30x"),
         *(([date], date) for date in ["31.01.2024", "1/31/24 9:30", "4-Mar-24", "Mar 4, 2024"]),
+        (["01.02.2024", "31.01.2024"], "01.02.2024"),
+        (["01.02.24", "31.01.24", "N/A"], "01.02.24"),
+        (["31.01.24 12:30", "31.01.24 12:45", "A1"], "31.01.24 12:30"),
+        *(([date], date) for date in ["01.02.2024", "1. 2. 2024", "01-31-24", "2024.01.31"]),
+        *(([date], date) for date in ["31/Jan/2024", "January 31st, 2024", "2024年1月31日"]),
+        *(([date], date) for date in ["Wed, 31 Jan 2024 12:00:00 GMT", "Friday, March 1, 2024"]),
     ],
     ids=str,
 )
@@ -388,6 +404,14 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
                 ["1", "2,3", "4,5,6"],
                 ["12 Main St", "3 Elm"],
                 ["2024-01-31-001", "1.2.10"],
+                ["20.10.17", "19.03.12", "24.0.5"],
+                ["1.2.24", "10.15.17"],
+                ["20-01-24", "30-11-75", "40-47-84"],
+                ["01.11.11", "01.13.12"],
+                ["01.02.03.04.05", "06.12.20.24.10"],
+                ["7", "12", "10.11.12"],
+                ["00.00.2000", "15.35.2019"],
+                ["12 May St", "3 March Rd 20"],
             ]
         ),
     ],
@@ -396,6 +420,31 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
 def test_ordinary_column_is_inferred(table, write_csv, fields, expected):
     write_csv("id,value\n" + "".join(f'{key},"{field}"\n' for key, field in enumerate(fields)))
     assert repr([row["value"] for row in read_rows(table)]) == repr(expected)
+
+
+@pytest.mark.parametrize("name", ["release", "VERSION", "python_version", "appVersion"])
+def test_version_cannot_lose_a_trailing_zero(table, write_csv, read_refusal, name):
+    content = f"id,{name}\n1,3.11\n2,3.10\n"
+    assert f'row 1 (line 3), column "{name}": found "3.10", which would' in read_refusal(content)
+    write_csv(content, flags=[f"--string-columns={name}"])
+    assert [row[name] for row in read_rows(table)] == ["3.11", "3.10"]
+
+
+@pytest.mark.parametrize(
+    ("name", "fields", "convert"),
+    [
+        ("conversion", ["3.10", "3.11"], float),
+        ("co2_release", ["3.10", "3.11"], float),
+        ("version", ["1.0", "2.0", "2.5"], float),
+        ("version", ["1.00", "1.50"], float),
+        ("version", ["20.10.17", "19.03.12"], str),
+        ("release", ["2024.01.31"], str),
+    ],
+    ids=str,
+)
+def test_name_of_a_column_refuses_no_other_field(table, write_csv, name, fields, convert):
+    write_csv(f"id,{name}\n" + "".join(f"{key},{field}\n" for key, field in enumerate(fields)))
+    assert [row[name] for row in read_rows(table)] == list(map(convert, fields))
 
 
 @pytest.mark.parametrize(

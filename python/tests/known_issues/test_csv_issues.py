@@ -1,19 +1,40 @@
 """Open bugs in the subject of `inputs/test_csv.py`."""
 
+import pytest
+
 from . import mark_known_issue
 
 
+@pytest.fixture
+def load_values(cluster, table, tmp_path):
+    def load(*contents):
+        for content in contents:
+            (tmp_path / "rows.csv").write_text(content)
+            cluster.run_command("append", table.name, tmp_path / "rows.csv")
+        rows = table.search().select("value").consistency("strong").to_list()
+        return [row["value"] for row in rows]
+
+    return load
+
+
 @mark_known_issue("L107: numbers of one scale look like prices", strict=True)
-def test_csv_releases_of_one_scale_stay_text(cluster, table, tmp_path):
-    (tmp_path / "rows.csv").write_text("id,release\n1,3.10\n2,3.11\n")
-    cluster.run_command("append", table.name, tmp_path / "rows.csv")
-    rows = table.search().select("release").consistency("strong").to_list()
-    assert [row["release"] for row in rows] == ["3.10", "3.11"]
+def test_csv_releases_of_one_scale_stay_text(load_values):
+    assert load_values("id,value\n1,3.10\n2,3.11\n") == ["3.10", "3.11"]
 
 
-@mark_known_issue("A103: among commas, a date with a leading zero and points counts as a code")
-def test_csv_dates_with_points_do_not_become_text(node):
+@mark_known_issue("L107: other writers spell null with the same bytes", strict=True)
+def test_csv_that_quotes_every_field_keeps_an_empty_string(load_values):
+    assert load_values('"id","value"\n"a",""\n', '"id","value"\n"b","text"\n') == ["", "text"]
+
+
+@mark_known_issue("L107: dates leave the column a string, so its empty strings stay", strict=True)
+def test_csv_quoted_empty_field_is_null_once_dates_follow(load_values):
+    assert load_values('id,value\n1,""\n', "id,value\n2,2024-01-31\n") == [None, "2024-01-31"]
+
+
+@mark_known_issue("A103: a date without padding or century looks like a version", strict=True)
+def test_csv_dates_of_three_short_numbers_do_not_become_text(node):
     table = node.create_table()
-    body = b"id,day\n1,01.02.2024\n2,31.01.2024\n"
+    body = b"id,day\n1,1.2.24\n2,31.1.24\n"
     response = node.send_post("append", body, headers={"Content-Type": "text/csv"})
     assert response.status == 400 or table.describe()["schema"][1]["type"] != "string"

@@ -1,5 +1,8 @@
 """Open bugs that refuse an ordinary write."""
 
+import json
+import subprocess
+
 import pandas as pd
 import pyarrow as pa
 from stagedex import InvalidInputError
@@ -27,3 +30,16 @@ def test_append_may_omit_a_column_that_has_only_nulls(table):
     table.add(pa.table({"id": [1], "embedding": [[1.0, 2.0]]}))
     table.update([{"id": 1, "embedding": None}])
     assert table.add(pa.table({"id": [2]}))["row_count"] == 1
+
+
+@mark_known_issue(
+    "P111: each file infers a struct that exceeds example_row",
+    strict=True,
+    raises=subprocess.CalledProcessError,
+)
+def test_later_file_may_omit_fields_of_a_struct_that_exceeds_the_url(cluster, table, tmp_path):
+    attributes = {f"{index:a>100}": "v" for index in range(900)}
+    for key, value in enumerate([None, attributes, dict([*attributes.items()][:1])]):
+        (tmp_path / f"{key}.json").write_text(json.dumps({"id": key, "attributes": value}))
+    cluster.run_command("append", table.name, tmp_path)
+    assert table.count_rows() == 3

@@ -52,10 +52,11 @@ def test_comparison_survives_the_widening_of_one_column(table, first, later, exp
 @pytest.mark.parametrize(
     "due", [datetime.date(2024, 1, 31), datetime.datetime(2024, 1, 31)], ids=["date", "timestamp"]
 )
-def test_time_without_a_zone_is_not_compared_with_a_zone_other_than_utc(table, due):
+@pytest.mark.parametrize("unit", ["us", "ns"])
+def test_time_without_a_zone_is_not_compared_with_a_zone_other_than_utc(table, due, unit):
     instant = datetime.datetime(2024, 1, 30, 23, tzinfo=datetime.UTC)
     zones = {"shipped": "Asia/Tokyo", "shipped_utc": "UTC"}
-    columns = {name: pa.array([instant], pa.timestamp("ns", zone)) for name, zone in zones.items()}
+    columns = {name: pa.array([instant], pa.timestamp(unit, zone)) for name, zone in zones.items()}
     table.add(pa.table({"id": [1], "due": [due]} | columns))
     assert find_keys(table, "shipped_utc < due") == find_keys(table, "shipped = shipped_utc") == [1]
     for condition in ("shipped < due", "due > shipped"):

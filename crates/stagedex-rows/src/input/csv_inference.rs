@@ -2,170 +2,28 @@
 //! make a column of numbers or dates text.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
-use regex::Regex;
 use stagedex_core::{Column, Error, Result};
 
-use super::csv::{FieldKind, decode_rows, is_json, open_records};
+use super::csv::{FieldKind, decode_rows, open_records};
 use super::csv_dialect::AMBIGUOUS_NUMBER_CAUSE;
+use super::csv_fields::{CLASS_COUNT, FieldClass};
 use super::descriptor::Input;
-use super::json_times::{TimeParts, is_placeholder};
 use super::line_chunks::{LineChunk, map_chunks};
-use super::number_text::{is_float, is_number, keeps_float_digits, may_be_code};
-use super::text_values::is_non_finite_word;
+use super::number_text::{is_float, is_number};
 use super::value_errors::format_location;
 
 /// A column that is mostly text after this many fields is read no further.
 const TEXT_SAMPLE_COUNT: u64 = 1000;
 /// Bounds the memory of the search for two spellings of a number.
 const MAX_SPELLING_COUNT: usize = 1 << 18;
-/// No formatted number or date is longer.
-const MAX_FORMATTED_BYTES: usize = 48;
-/// What MySQL, SQL Server, R and spreadsheets write for null.
-const NULL_MARKERS: [&str; 5] = [r"\N", "NULL", "NA", "N/A", "#N/A"];
 const INTEGER_PAIR_CAUSE: &str = "which may be a number with a decimal comma or a list of two \
     integers, and no other field shows which; use a decimal point, or declare a type such as Float64";
+const PADDED_VERSION_CAUSE: &str = "which would lose its last zero, although the column's name \
+    suggests a version; remove the zero, or declare a type such as Float64";
 const STRING_REMEDY: &str = "to keep the column as text, name it in --string-columns \
     (string_column_names over HTTP) or declare it as string";
-
-#[derive(Clone, Copy, PartialEq)]
-enum FieldClass {
-    Boolean,
-    Nested,
-    Integer,
-    Float,
-    NonFinite,
-    /// A float with more digits than `f64` preserves.
-    LongFloat,
-    /// Such as `1,234.50`, `1,5`, `$5` or `5%`.
-    FormattedNumber,
-    /// Such as `1,234` or `1.234`, in a file with semicolons.
-    AmbiguousNumber,
-    /// A date or a timestamp.
-    Date,
-    /// Such as `3/4/2024` or `4 Mar 2024`.
-    FormattedDate,
-    /// One of [`NULL_MARKERS`].
-    NullMarker,
-    /// Such as `-` or `unknown`.
-    Placeholder,
-    /// Such as `007`, `+4930123456`, `12e3`, `A17`, or an integer of over 64 bits.
-    Code,
-    Text,
-}
-
-const CLASS_COUNT: usize = FieldClass::Text as usize + 1;
-
-impl FieldClass {
-    fn classify_field(field: &str) -> Self {
-        let trimmed = field.trim_ascii();
-        if is_number(trimmed) {
-            return match is_float(trimmed) {
-                false if trimmed.parse::<i64>().is_ok() || trimmed.parse::<u64>().is_ok() => {
-                    Self::Integer
-                }
-                false => Self::Code,
-                true if may_be_code(trimmed) => Self::Code,
-                true if keeps_float_digits(trimmed) => Self::Float,
-                true => Self::LongFloat,
-            };
-        }
-        if field.eq_ignore_ascii_case("true") || field.eq_ignore_ascii_case("false") {
-            Self::Boolean
-        } else if field.starts_with('[') && is_json(field) {
-            Self::Nested
-        } else if is_non_finite_word(trimmed) {
-            Self::NonFinite
-        } else if NULL_MARKERS.contains(&trimmed) {
-            Self::NullMarker
-        } else if trimmed.is_empty() || is_placeholder(trimmed) {
-            Self::Placeholder
-        } else if !trimmed.bytes().any(|byte| byte.is_ascii_digit()) {
-            Self::Text
-        } else if is_date(field) {
-            Self::Date
-        } else {
-            Self::classify_text(trimmed)
-        }
-    }
-
-    /// Like [`Self::classify_field`], but also knows the spellings of the locales that write semicolons,
-    /// such as `1.250.000`, `12 500` and `31.01.24`. Beside commas, those are codes.
-    fn classify_localized_field(field: &str) -> Self {
-        static NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-            let (digits, unit) = (
-                r"[1-9][0-9]{0,2}(?:(?:\.[0-9]{3})+|(?: [0-9]{3})+)",
-                r"[ \u{A0}\u{202F}]?[%$¢-¥\u{20A0}-\u{20BF}][ \u{A0}\u{202F}]?",
-            );
-            let pattern = format!(r"^[-+\u{{2212}}]?(?:{unit})?{digits}(?:{unit})?$");
-            Regex::new(&pattern).expect("the pattern is valid")
-        });
-        static DATE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-            let (day, month, year) = ("[0-3][0-9]", "(?:0[1-9]|1[0-2])", "(?:19|20)[0-9]{2}");
-            let pattern = format!(
-                "^(?:{day}[-.]{month}[-.][0-9]{{2}}|{year}[.] ?{month}[.] ?{day}[.]?\
-                 |[0-3]?[0-9][.] ?[01]?[0-9][.] ?{year}[.]?)(?:[ T,]+[0-9]{{1,2}}[:.][0-9]{{2}}.*)?$"
-            );
-            Regex::new(&pattern).expect("the pattern is valid")
-        });
-        let trimmed = field.trim_ascii();
-        match Self::classify_field(field) {
-            Self::Code | Self::Text if NUMBER_PATTERN.is_match(trimmed) => Self::FormattedNumber,
-            Self::Code | Self::Text if DATE_PATTERN.is_match(trimmed) => Self::FormattedDate,
-            class => class,
-        }
-    }
-
-    /// `text` has a digit, but is neither a plain number nor a date.
-    fn classify_text(text: &str) -> Self {
-        static PATTERNS: LazyLock<[(Regex, FieldClass); 5]> = LazyLock::new(|| {
-            let month = "(?i-u:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-zA-Z]*\\.?";
-            let (day, year) = ("[0-3]?[0-9]", "(?:19|20)[0-9]{2}");
-            let date = format!(
-                "(?:{day}[-/.]{day}[-/.]{year}|{day}/{day}/[0-9]{{2}}|{year}[-/]{day}[-/]{day}\
-                 |{day}[- ]{month}[- ](?:{year}|[0-9]{{2}})|{month} {day},? {year})\
-                 (?:[ T,]+[0-9]{{1,2}}:[0-9]{{2}}.*)?"
-            );
-            let digits = r"[0-9]{1,3}(?:[,'\u{A0}\u{202F}][0-9]{3})+(?:[.,][0-9]+)?";
-            let digits = format!(r"{digits}|[0-9]{{1,3}}(?:[. ][0-9]{{3}})+,[0-9]+");
-            let (space, currency) = (r"[ \u{A0}\u{202F}]?", r"[$¢-¥\u{20A0}-\u{20BF}]");
-            let amount = format!("(?:{digits}|[0-9]+(?:[.,][0-9]+)?)");
-            let number = format!(
-                r"[-+(\u{{2212}}]?(?:{currency}{space})?-?{amount}(?:{space}(?:%|{currency}))?\)?"
-            );
-            [
-                (r"\+?[0-9]+|0[0-9][0-9.]*", FieldClass::Code),
-                (&*number, FieldClass::FormattedNumber),
-                (&*date, FieldClass::FormattedDate),
-                // A quantity, such as `12 kg`.
-                (r"[0-9.]+ [a-zA-Z]+", FieldClass::Text),
-                (r"[+0-9a-zA-Z].*", FieldClass::Code),
-            ]
-            .map(|(pattern, class)| {
-                let pattern = Regex::new(&format!("^(?:{pattern})$"));
-                (pattern.expect("the pattern is valid"), class)
-            })
-        });
-        let mut patterns = PATTERNS
-            .iter()
-            .filter(|_| text.len() <= MAX_FORMATTED_BYTES);
-        let found = patterns.find(|(pattern, _)| pattern.is_match(text));
-        found.map_or(Self::Text, |(_, class)| *class)
-    }
-}
-
-fn is_date(field: &str) -> bool {
-    /// Spares most fields the parser.
-    static COMMON_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-        let date = r"\d{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|1\d|2[0-8])";
-        let pattern = format!(r"(?-u)^{date}(?:[T ]\d\d:\d\d:\d\d(?:\.\d+)?Z?)?$");
-        Regex::new(&pattern).expect("the pattern is valid")
-    });
-    COMMON_PATTERN.is_match(field)
-        || (field.contains('-') && TimeParts::default().add_text(field).is_some())
-}
 
 #[derive(Clone)]
 struct Field {
@@ -204,6 +62,8 @@ struct ColumnSummary {
     max_padded_scale: usize,
     /// Whether a number cannot be that of a release, like `-1.5`, `2.05` or `1e-3`.
     excludes_releases: bool,
+    /// The first number with a trailing zero after another decimal, like `3.10`.
+    first_padded_number: Option<Field>,
     /// The first number that is also a list of two integers, like `38,40`.
     first_integer_pair: Option<Field>,
     /// Whether a number cannot be such a list, like `2,05`, `-1,5` or `2.5`.
@@ -240,6 +100,10 @@ impl ColumnSummary {
             self.min_scale = self.min_scale.into_iter().chain([fraction.len()]).min();
             if fraction.ends_with('0') {
                 self.max_padded_scale = self.max_padded_scale.max(fraction.len());
+                if fraction.len() > 1 {
+                    self.first_padded_number
+                        .get_or_insert_with(|| Field::new(chunk, index, class, field));
+                }
             }
         }
     }
@@ -252,6 +116,10 @@ impl ColumnSummary {
         }
         self.min_scale = self.min_scale.into_iter().chain(later.min_scale).min();
         self.excludes_releases |= later.excludes_releases;
+        self.first_padded_number = self
+            .first_padded_number
+            .take()
+            .or(later.first_padded_number);
         self.first_integer_pair = self.first_integer_pair.take().or(later.first_integer_pair);
         self.excludes_lists |= later.excludes_lists;
     }
@@ -301,20 +169,13 @@ impl ColumnSummary {
             return Err(field.create_error(name, cause));
         }
         // Integers beside a code, like `94107` beside `02134`, are codes too.
-        let has_codes =
-            self.count_fields(&[Code]) > 0 && self.count_fields(&[Float, AmbiguousNumber]) == 0;
+        let has_codes = self.count_fields(&[Code, DateOrCode]) > 0
+            && self.count_fields(&[Float, AmbiguousNumber]) == 0;
         if !has_codes
             && self.has_majority(&[Integer, Float, LongFloat, FormattedNumber, AmbiguousNumber])
         {
             let Some(field) = self.find_first_except(&[Integer, Float, NonFinite]) else {
-                return match self
-                    .first_integer_pair
-                    .as_ref()
-                    .filter(|_| !self.excludes_lists)
-                {
-                    Some(field) => Err(field.create_error(name, INTEGER_PAIR_CAUSE)),
-                    None => Ok(FieldKind::Number),
-                };
+                return self.check_numbers(name).map(|()| FieldKind::Number);
             };
             let cause = match field.class {
                 LongFloat => {
@@ -330,10 +191,29 @@ impl ColumnSummary {
             };
             return Err(field.create_error(name, cause));
         }
-        if !is_key && self.has_majority(&[Date, FormattedDate]) {
+        // Likewise `20.10.17` is a code beside `24.0.5`, or in a column of versions.
+        let date_classes: &[_] = if self.count_fields(&[Code]) > 0 || is_version_name(name) {
+            &[Date, FormattedDate]
+        } else {
+            &[Date, FormattedDate, DateOrCode]
+        };
+        if !is_key && self.has_majority(date_classes) {
             self.check_dates(name, "the column has dates")?;
         }
         Ok(FieldKind::Text)
+    }
+
+    /// Fails if the numbers of the column `name` may be lists, or versions that a float would change.
+    fn check_numbers(&self, name: &str) -> Result<()> {
+        match (&self.first_integer_pair, &self.first_padded_number) {
+            (Some(field), _) if !self.excludes_lists => {
+                Err(field.create_error(name, INTEGER_PAIR_CAUSE))
+            }
+            (_, Some(field)) if !self.excludes_releases && is_version_name(name) => {
+                Err(field.create_error(name, PADDED_VERSION_CAUSE))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_dates(&self, name: &str, reason: &str) -> Result<()> {
@@ -346,6 +226,14 @@ impl ColumnSummary {
                 Err(field.create_error(name, &cause))
             })
     }
+}
+
+/// Whether `name` is like `release`, `version`, `python_version` or `appVersion`, but not `conversion`.
+fn is_version_name(name: &str) -> bool {
+    let last_word = name.rsplit(|it: char| !it.is_alphabetic()).next();
+    name.eq_ignore_ascii_case("release")
+        || name.ends_with("Version")
+        || last_word.is_some_and(|word| word.eq_ignore_ascii_case("version"))
 }
 
 /// Whether `field` is two integers without a sign or a leading zero, separated by a comma.

@@ -4,6 +4,7 @@ mod batches;
 mod conversion;
 mod csv;
 mod csv_dialect;
+mod csv_fields;
 mod csv_inference;
 mod csv_records;
 mod declared_schema;

@@ -10,6 +10,8 @@ use super::column_operand::ColumnOperand;
 use super::time_text::{compare_values, convert_to_instant};
 use crate::value::{Domain, Value};
 
+const UTC_NAMES: [&str; 7] = ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "+00:00", "+0000", "+00"];
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ColumnOrder {
     /// The types are equal, and one column is the key, whose text is never compared as a time.
@@ -48,13 +50,12 @@ impl ColumnOrder {
         )
     }
 
-    /// Fails if one column has times without a zone, which this order reads as UTC, and the other has
+    /// Fails if one column has times without a zone, which a comparison reads as UTC, and the other has
     /// another zone, in which a literal would be read.
-    pub(super) fn check_zones(self, left: &ColumnOperand, right: &ColumnOperand) -> Result<()> {
+    pub(super) fn check_zones(left: &ColumnOperand, right: &ColumnOperand) -> Result<()> {
         for (local, zoned) in [(left, right), (right, left)] {
-            if let (Self::Instants(_), DataType::Timestamp(_, Some(zone))) =
-                (self, &zoned.data_type)
-                && !["UTC", "Etc/UTC", "+00:00"].contains(&&**zone)
+            if let DataType::Timestamp(_, Some(zone)) = &zoned.data_type
+                && !UTC_NAMES.contains(&&**zone)
                 && !matches!(local.data_type, DataType::Timestamp(_, Some(_)))
                 && !local.takes_any_type
             {

@@ -139,7 +139,7 @@ impl Converter<'_> {
                         left.name, left.data_type, right.name, right.data_type
                     )));
                 };
-                order.check_zones(&left, &right)?;
+                ColumnOrder::check_zones(&left, &right)?;
                 let columns = [left.index, right.index];
                 let results = [Less, Equal, Greater].map(|ordering| orderings.contains(&ordering));
                 Ok(Predicate::Compare {
