@@ -123,6 +123,6 @@ A probe costs an endpoint 96 writes, about 90 read-backs and 48 connections. Eve
 | Probe only before leading | It adds the probe to every failover. |
 | Accept another coordinator's race if it began after one's own start (chosen) | The evidence is as recent as before. A coordinator that starts alone saves nothing, but then no endpoint has more than one probe to serve. |
 
-Another coordinator's race does not test this one's network path. So each still races on one random endpoint, which also checks its permissions, and sends two writes that must be refused to each of the others. Only a proxy that evaluates conditions without a lock, for just one coordinator and some of its endpoints, could now pass unnoticed. A single endpoint is probed as before.
+Another coordinator's race does not test this one's network path. So each adds [a small race of its own](bugs/n11-probe-misses-a-proxy.md) on that endpoint, which also checks its permissions. A single endpoint is probed as before.
 
-In one run each, 100 coordinators started on 54 stores, which shared two cores, while the coordinators shared three. Before, none had started after 99 s and 588,000 requests. Now all had after 13.5 s and 146,000, in the dev profile. A single coordinator takes 1.5 s either way.
+Before those races, in one run each, 100 coordinators started on 54 stores, which shared two cores, while the coordinators shared three. Before, none had started after 99 s and 588,000 requests. Now all had after 13.5 s and 146,000, in the dev profile. A single coordinator takes 1.5 s either way.

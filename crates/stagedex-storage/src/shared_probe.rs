@@ -12,18 +12,18 @@
 
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use stagedex_core::Result;
 use tokio::sync::Semaphore;
 
-use crate::record::create_put_mode;
-use crate::retry::{Failure, SMALL_REQUEST_TIMEOUT};
+use crate::probe::{RACER_COUNT, ROUND_COUNT};
 use crate::store::{Location, RESERVED_DIRECTORY};
 use crate::{ObjectVersion, Payload, Record, Store, WriteOutcome};
 
 /// A probe takes 48 connections. The fewer a process starts at once, the more it leaves to others.
 const CONCURRENT_ENDPOINT_COUNT: usize = 8;
+const MIN_RACER_COUNT: usize = 3;
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A probe that has not passed after this long has failed, or its process has.
@@ -39,17 +39,16 @@ struct ProbeStatus {
 
 impl Store {
     /// Returns once every endpoint has passed a race of conditional writes that began after this
-    /// call, and fails if a race has two winners. This process races on at least one endpoint.
+    /// call, and fails if a race has two winners. This process races on every endpoint.
     pub async fn probe_conditional_writes(&self) -> Result<()> {
         let count = self.shared.endpoints.len();
         if count == 1 {
             return self.probe_endpoint(0).await;
         }
-        let own_index = self.environment().generate_random() as usize % count;
+        let first_index = self.environment().generate_random() as usize % count;
         let permits = Semaphore::new(CONCURRENT_ENDPOINT_COUNT);
-        let other_indexes = (1..count).map(|offset| (own_index + offset) % count);
-        let others = try_join_all(other_indexes.map(|index| self.share_probe(index, &permits)));
-        try_join(self.probe_endpoint(own_index), others).await?;
+        let indexes = (0..count).map(|offset| (first_index + offset) % count);
+        try_join_all(indexes.map(|index| self.share_probe(index, &permits))).await?;
         Ok(())
     }
 
@@ -65,10 +64,12 @@ impl Store {
             let permit = permits.acquire().await;
             let (mut status, version) = self.read_probe_status(&location).await?;
             if status.passed_number > first_status.started_number {
-                if self.are_conditions_enforced(&location).await? {
-                    return Ok(());
-                }
-                return self.probe_endpoint(endpoint_index).await;
+                // That probe did not pass through this process's network path, which may have a proxy.
+                // The races on all endpoints together have about the size of one probe.
+                let racer_count = (ROUND_COUNT * RACER_COUNT / self.count_endpoints())
+                    .clamp(MIN_RACER_COUNT, RACER_COUNT);
+                let race = self.race_on_endpoint(endpoint_index, 1, racer_count);
+                return race.await.map(drop);
             }
             if version != last_version {
                 (last_version, change_time) = (version.clone(), environment.now());
@@ -116,28 +117,5 @@ impl Store {
                 Ok((ProbeStatus::default(), version))
             }
         }
-    }
-
-    /// Whether the existing object at `location` refuses both kinds of condition. Another process's
-    /// race says nothing about a proxy that drops them from the requests of this one.
-    async fn are_conditions_enforced(&self, location: &Location<'_>) -> Result<bool> {
-        let wrong_version = ObjectVersion {
-            etag: Some("\"0\"".into()),
-            generation: None,
-        };
-        for expected in [None, Some(&wrong_version)] {
-            let payload = Payload::encode(&ProbeStatus::default());
-            let (object, mode) = (
-                self.encode_unconditional(location.path, payload),
-                create_put_mode(expected),
-            );
-            let attempt =
-                |timeout| self.send_put(location, object.clone().into(), mode.clone(), timeout);
-            let result = self.retry(SMALL_REQUEST_TIMEOUT, attempt).await;
-            if !matches!(result, Err(Failure::ConditionFailed)) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }

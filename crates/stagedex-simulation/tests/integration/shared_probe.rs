@@ -112,3 +112,28 @@ fn killed_coordinator_and_damaged_status_block_no_later_probe() {
     }
     assert_lone_coordinator_races_everywhere(&simulation);
 }
+
+#[test]
+fn coordinator_refuses_an_endpoint_whose_conditions_are_not_atomic_for_it_alone() {
+    run_seeds(0..8, |seed| {
+        let simulation = Simulation::new(seed);
+        let nodes = (0..8).map(|index| simulation.add_node(&format!("coordinator-{index}")));
+        let nodes = Vec::from_iter(nodes);
+        let (objects, mut paths) = (simulation.object_store().clone(), BTreeSet::new());
+        let affected_id = nodes[7].id();
+        simulation.object_store().add_observer(move |event| {
+            let is_race = event.node == affected_id && event.path.contains("/probe/");
+            let is_broken = get_endpoint_index(&event.path) == BROKEN_INDEX;
+            if is_race && is_broken && paths.insert(event.path.clone()) {
+                objects.remove_object(&event.path);
+            }
+        });
+        let mut results = simulation.block_on(join_all(nodes.iter().map(async |node| {
+            let store = node.create_store_with_endpoints(ENDPOINT_COUNT);
+            store.probe_conditional_writes().await
+        })));
+        let error = results.pop().unwrap().unwrap_err();
+        assert!(error.message.contains("instead of exactly one"), "{error}");
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+    });
+}
