@@ -10,4 +10,4 @@ Found by an independent test by a model. It was a regression of the [fix of H12]
 
 **Test.** file_store: `damaged_trailer_never_removes_an_object_from_a_listing`.
 
-**Cost.** More than one flipped bit in the trailer of a data file stops the store again. The correction is not written back, so each start repeats it and its warning.
+**Cost.** More than one flipped bit in the trailer of a data file stops the store again, unless the file has [a second copy](h12-damaged-trailer.md). The correction is not written back, so each start repeats it and its warning.

@@ -190,7 +190,7 @@ fn scan_objects(path: &Path) -> io::Result<(Vec<Object>, u64)> {
                 match ObjectMetadata::read_trailer(&File::open(&path)?)? {
                     Trailer::Valid(metadata) => objects.push(Object { sequence, metadata }),
                     Trailer::Corrected(metadata) => {
-                        tracing::warn!(?path, key = ?metadata.key, "a trailer has a flipped bit");
+                        tracing::warn!(?path, key = ?metadata.key, "recovered a damaged trailer");
                         objects.push(Object { sequence, metadata });
                     }
                     // Skipping it could present a head as missing, an older one as current, or

@@ -1,4 +1,11 @@
-//! An object's metadata, which is stored in a trailer after its body.
+//! An object's metadata, which is stored twice in a trailer after its body.
+//!
+//! ```text
+//! body | metadata, suffix | metadata, suffix | suffix of both copies
+//! ```
+//!
+//! Releases up to 0.5.0 wrote only the first copy. They read this layout too, since they check the last
+//! suffix and ignore what follows the first metadata.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -14,9 +21,9 @@ use twox_hash::XxHash3_64;
 const MAGIC: &[u8; 4] = b"SDO1";
 /// The length of the metadata, its hash and the magic.
 const SUFFIX_LENGTH: u64 = 16;
-/// Above what a request's headers can carry.
+/// Above twice what a request's headers can carry.
 const MAX_METADATA_LENGTH: u64 = 1 << 20;
-/// Bounds the search for a flipped bit. A trailer with the longest key is shorter.
+/// Bounds the search for a flipped bit. One copy with the longest key is shorter.
 const MAX_CORRECTED_LENGTH: u64 = 2 << 10;
 
 /// The headers that a client stores with an object.
@@ -84,7 +91,7 @@ pub(crate) fn is_table_state(key: &str) -> bool {
 /// What the end of an object's file holds.
 pub(crate) enum Trailer {
     Valid(ObjectMetadata),
-    /// One bit was flipped, and the hash confirms its correction.
+    /// It is damaged, but a hash confirms one of its copies, or the correction of one flipped bit.
     Corrected(ObjectMetadata),
     /// No field can be trusted, not even the key.
     Damaged,
@@ -96,12 +103,8 @@ impl ObjectMetadata {
     }
 
     pub fn encode_trailer(&self) -> io::Result<Vec<u8>> {
-        let mut trailer = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let hash = XxHash3_64::oneshot(&trailer);
-        trailer.put_u32_le(trailer.len() as u32);
-        trailer.put_u64_le(hash);
-        trailer.put_slice(MAGIC);
-        Ok(trailer)
+        let copy = append_suffix(postcard::to_stdvec(self).map_err(io::Error::other)?);
+        Ok(append_suffix(copy.repeat(2)))
     }
 
     pub fn read_trailer(file: &File) -> io::Result<Trailer> {
@@ -118,6 +121,10 @@ impl ObjectMetadata {
                 return Ok(Trailer::Valid(metadata));
             }
         }
+        let tail = read_tail(MAX_METADATA_LENGTH + SUFFIX_LENGTH)?;
+        if let Some(metadata) = Self::find_intact_copy(&tail, file_length) {
+            return Ok(Trailer::Corrected(metadata));
+        }
         let mut tail = read_tail(MAX_CORRECTED_LENGTH)?;
         for bit_index in (0..tail.len() * 8).rev() {
             let (index, mask) = (bit_index / 8, 1 << (bit_index % 8));
@@ -132,15 +139,40 @@ impl ObjectMetadata {
 
     /// Returns `None` unless `tail`, the end of a file of `file_length` bytes, ends in a valid trailer.
     fn decode_trailer(tail: &[u8], file_length: u64) -> Option<Self> {
-        let (rest, suffix) = tail.split_last_chunk::<{ SUFFIX_LENGTH as usize }>()?;
+        let (metadata, length) = Self::decode_last(tail)?;
+        (file_length.checked_sub(length) == Some(metadata.size_bytes)).then_some(metadata)
+    }
+
+    /// Tries every offset of `tail`, since the lengths in the suffixes may be damaged. A body may
+    /// contain another file's trailer, so the copy must account for all of `file_length`.
+    fn find_intact_copy(tail: &[u8], file_length: u64) -> Option<Self> {
+        (0..tail.len()).rev().find_map(|end| {
+            let (metadata, length) = Self::decode_last(&tail[..end])?;
+            let body_length = file_length.checked_sub(2 * length + SUFFIX_LENGTH)?;
+            let following_length = (tail.len() - end) as u64;
+            let is_at_copy = [SUFFIX_LENGTH, length + SUFFIX_LENGTH].contains(&following_length);
+            (is_at_copy && metadata.size_bytes == body_length).then_some(metadata)
+        })
+    }
+
+    /// Decodes what the suffix at the end of `bytes` covers. Also returns its length, with that suffix.
+    fn decode_last(bytes: &[u8]) -> Option<(Self, u64)> {
+        let (rest, suffix) = bytes.split_last_chunk::<{ SUFFIX_LENGTH as usize }>()?;
         let mut suffix = &suffix[..];
         let (length, hash) = (suffix.get_u32_le(), suffix.get_u64_le());
         let encoded = &rest[rest.len().checked_sub(length as usize)?..];
         if suffix != MAGIC || XxHash3_64::oneshot(encoded) != hash {
             return None;
         }
-        let body_length = file_length - SUFFIX_LENGTH - u64::from(length);
-        let metadata = postcard::from_bytes::<Self>(encoded).ok();
-        metadata.filter(|metadata| metadata.size_bytes == body_length)
+        let metadata = postcard::from_bytes(encoded).ok()?;
+        Some((metadata, u64::from(length) + SUFFIX_LENGTH))
     }
+}
+
+fn append_suffix(mut bytes: Vec<u8>) -> Vec<u8> {
+    let hash = XxHash3_64::oneshot(&bytes);
+    bytes.put_u32_le(bytes.len() as u32);
+    bytes.put_u64_le(hash);
+    bytes.put_slice(MAGIC);
+    bytes
 }

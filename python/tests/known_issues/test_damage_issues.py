@@ -1,18 +1,21 @@
 """Open bugs in the subject of `storage/test_damage.py`."""
 
-import pytest
-from harness import TABLE
+from harness import TABLE, is_listening, wait_for
 from storage import test_damage
 
 from . import mark_known_issue
 
 
-@pytest.mark.parametrize(
-    "bit_mask",
-    [pytest.param(0b11, marks=mark_known_issue("H12: only one bit is corrected", strict=True))],
-)
-def test_file_store_starts_with_a_damaged_trailer(testbed, node, bit_mask):
-    test_damage.test_file_store_starts_with_a_damaged_trailer(testbed, node, bit_mask)
+@mark_known_issue("H12: only its trailers have the key of an object", strict=True)
+def test_file_store_starts_with_an_emptied_file(testbed, node):
+    table = node.create_table([{"id": 1}])
+    path = testbed.find_object_file(test_damage.list_paths(table, "data")[0])
+    store = testbed.store
+    store.stop()
+    path.write_bytes(b"")
+    store.start()
+    wait_for("a start or an exit", lambda: is_listening(store.port) or not store.is_running())
+    assert store.is_running()
 
 
 @mark_known_issue("L113: a repair whose objects are all lost leaves no trace of its numbers")

@@ -227,10 +227,7 @@ def test_orphan_age_grows_while_the_cleanup_of_a_damaged_table_fails(testbed, da
     assert poll_until(lambda: testbed.coordinator.sum_metric("orphan_age_seconds", TABLE) > 3, 10)
 
 
-@pytest.mark.parametrize(
-    "bit_mask",
-    [0b1],
-)
+@pytest.mark.parametrize("bit_mask", [0b1, 0b11])
 def test_file_store_starts_with_a_damaged_trailer(testbed, node, bit_mask):
     node.create_table([{"id": 1}])
     other_table = node.create_table([{"id": 2}], name="other")

@@ -119,6 +119,61 @@ async fn a_locked_or_damaged_directory_is_refused() {
     assert!(!get_open_error().contains("remove"));
 }
 
+/// Returns the length of one copy of the trailer in the object file `content`.
+fn get_copy_length(content: &[u8], body: &str) -> usize {
+    (content.len() - body.len() - 16) / 2
+}
+
+#[tokio::test]
+async fn object_survives_any_damage_that_leaves_one_copy_of_its_trailer() {
+    let directory = tempfile::tempdir().unwrap();
+    let key = Path::from("heads/orders");
+    let server = Server::start(create_options(directory.path())).await;
+    let client = server.create_client();
+    client.put(&key, "body".into()).await.unwrap();
+    let expected = list_objects(&client).await;
+    server.stop().await;
+    let name = &list_file_names(directory.path())[0];
+    let path = directory.path().join("objects").join(name);
+    let original = std::fs::read(&path).unwrap();
+    let invert_bytes = |range: std::ops::Range<usize>| {
+        let mut content = original.clone();
+        content[range].iter_mut().for_each(|byte| *byte = !*byte);
+        std::fs::write(&path, content).unwrap();
+    };
+    let (start, end) = ("body".len(), original.len());
+    let middle = start + get_copy_length(&original, "body");
+    let single_bytes = (start..end).step_by(7).map(|index| index..index + 1);
+    for range in single_bytes.chain([start..middle, middle..end, end - 16..end]) {
+        invert_bytes(range.clone());
+        let server = Server::start(create_options(directory.path())).await;
+        let client = server.create_client();
+        assert_eq!(list_objects(&client).await, expected, "bytes {range:?}");
+        assert_eq!(read_object(&client, &key).await, "body");
+        server.stop().await;
+    }
+    let assert_refusal = || {
+        let error = FileStore::open(create_options(directory.path())).err();
+        let message = error.unwrap().to_string();
+        assert!(message.contains("is damaged"), "{message}");
+    };
+    invert_bytes(middle - 1..middle + 1);
+    assert_refusal();
+
+    // The trailers in a body, such as the backup of an object file, are not those of its object.
+    std::fs::write(&path, &original).unwrap();
+    let server = Server::start(create_options(directory.path())).await;
+    let client = server.create_client();
+    client.put(&key, original.clone().into()).await.unwrap();
+    server.stop().await;
+    let name = &list_file_names(directory.path())[0];
+    let path = directory.path().join("objects").join(name);
+    let mut content = std::fs::read(&path).unwrap();
+    content[original.len()..].fill(0);
+    std::fs::write(&path, content).unwrap();
+    assert_refusal();
+}
+
 #[tokio::test]
 async fn damaged_trailer_never_removes_an_object_from_a_listing() {
     let directory = tempfile::tempdir().unwrap();
@@ -130,7 +185,9 @@ async fn damaged_trailer_never_removes_an_object_from_a_listing() {
     server.stop().await;
     let name = &list_file_names(directory.path())[0];
     let path = directory.path().join("objects").join(name);
-    let original = std::fs::read(&path).unwrap();
+    // Releases up to 0.5.0 wrote only the first copy of the trailer.
+    let mut original = std::fs::read(&path).unwrap();
+    original.truncate("body".len() + get_copy_length(&original, "body"));
     let flip_bits = |index: usize, mask: u8| {
         let mut content = original.clone();
         content[index] ^= mask;
