@@ -36,6 +36,16 @@ Found by an independent test by a model.
 
 **Test.** `isolated_node_does_not_make_the_others_unload_a_queried_table` (tier). Its first version cut each new node off only after it had joined the full tier. No query failed there, but about 1,000 tasks of 6,760 queries read the store. That other case was not examined.
 
-## What remains of H107
+## An outage of one endpoint unloaded shards during a scale-out
 
-While one endpoint is down, the loads of new owners fail, they count as partly loaded, and the old owners unload. A node's status would have to tell a failed load from a lack of room, since an old owner must not wait for the latter. `old_owners_keep_their_shards_while_the_loads_of_new_owners_fail` (tier) is expected to fail.
+Found by an independent test by a model.
+
+**Symptom.** One of two endpoints was down while six nodes joined two. After about a minute, the old owners had unloaded shards that no other node had.
+
+**Cause.** The store counted as healthy, since it served the assignment. So the new owners' loads ended as failed, and their status was the same as for a lack of room, for which an old owner must not wait.
+
+**Fix.** The status also lists the shards of which a load with room has failed with a retryable error. An old owner keeps such a shard, as while it is loading. In the script, both old owners then held all four shards for its 130 s.
+
+**Test.** `old_owners_keep_their_shards_while_the_loads_of_new_owners_fail` (tier), which also checks that they unload after the outage.
+
+**Cost.** While one owner cannot reach a file, the old owners keep that shard's memory.

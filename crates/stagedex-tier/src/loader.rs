@@ -52,6 +52,8 @@ pub(crate) struct DemandProgress {
     /// The resources that have failed or have no room.
     pub missing_bytes: u64,
     pub is_search_resource_missing: bool,
+    /// Whether a resource has room, but its load has failed with a retryable error.
+    pub has_interrupted_load: bool,
     /// Whether a resource is [`Placement::Spilled`].
     pub is_spilled: bool,
     /// Damage in a file that no committed version needs.
@@ -160,6 +162,8 @@ impl<B: Backend> Entry<B> {
             } else {
                 progress.missing_bytes += self.count_bytes();
                 progress.is_search_resource_missing |= self.resource().kind != ResourceKind::Column;
+                progress.has_interrupted_load |= self.placement.is_some()
+                    && (self.failure.as_ref()).is_some_and(|(error, ..)| error.is_retryable());
                 if let Some((error, ..)) = &self.failure
                     && matches!(error.kind, ErrorKind::DamagedFile { .. })
                     && !self.is_committed

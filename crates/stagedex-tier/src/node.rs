@@ -145,10 +145,15 @@ impl<B: Backend> Node<B> {
         let committed = progress.keys().filter(|key| key.revision.is_none());
         let loading_shards = committed.filter(|key| !served_shards.contains_key(&key.shard));
         let loading_shards = loading_shards.map(|key| key.shard.clone()).collect();
+        let interrupted_shards = (progress.iter())
+            .filter(|(key, progress)| key.revision.is_none() && progress.has_interrupted_load)
+            .map(|(key, _)| key.shard.clone())
+            .collect();
         let diagnosis = monitor.diagnose_node(self);
         self.update_status(|status| {
             status.diagnosis = diagnosis;
             status.loading_shards = loading_shards;
+            status.interrupted_shards = interrupted_shards;
             status.peers = addresses;
             status.queried_tables = queried_tables;
             status.read_columns = self.read_columns.list_keys(now);

@@ -49,7 +49,8 @@ impl<B: Backend> TierView<B> {
         status.is_some_and(|status| status.has_loaded(shard))
     }
 
-    /// Whether `shard` is served, and an owner is still loading it or none is up.
+    /// Whether `shard` is served, and an owner is still loading it, waits for the store, or none is up.
+    /// An owner without room is not waited for, since that may last.
     fn needs_handover(&self, shard: &ShardKey) -> bool {
         let table = self.assignment.find_table(&shard.table);
         if table.is_some_and(|it| it.find_resharding_to(shard.shard_count).is_some()) {
@@ -57,7 +58,11 @@ impl<B: Backend> TierView<B> {
         }
         self.assignment.find_owners(shard).is_some_and(|owners| {
             let live_owners = owners.iter().filter(|it| self.statuses.contains_key(it));
-            let is_served = live_owners.map(|node| self.is_served_by(shard, node)).min();
+            let has_taken_over = |node| {
+                self.is_served_by(shard, node)
+                    && !self.statuses[node].interrupted_shards.contains(shard)
+            };
+            let is_served = live_owners.map(has_taken_over).min();
             !owners.is_empty() && is_served != Some(true)
         })
     }

@@ -80,6 +80,8 @@ pub(crate) struct NodeStatus {
     pub served_shards: BTreeMap<ShardKey, ShardState>,
     /// The other shards of committed versions that the node owns.
     pub loading_shards: BTreeSet<ShardKey>,
+    /// The shards of committed versions of which the node lacks a part until the store serves it.
+    pub interrupted_shards: BTreeSet<ShardKey>,
 }
 
 impl NodeStatus {

@@ -1,7 +1,5 @@
 //! A tier without spare memory or threads slows builds and writers, and not queries.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -329,10 +327,7 @@ fn isolated_node_does_not_make_the_others_unload_a_queried_table() {
 
 /// One endpoint of the store fails, but not that of the assignment.
 #[test]
-#[should_panic(expected = "H107")]
 fn old_owners_keep_their_shards_while_the_loads_of_new_owners_fail() {
-    // `run_scenario` replaces the message of a panic.
-    static HAS_UNLOADED: AtomicBool = AtomicBool::new(false);
     run_scenario(async |cluster, writer| {
         writer.rebuild_index(TABLE, 3, SHARD_BYTES / 2).await;
         (2..6).for_each(|index| cluster.kill_node(index));
@@ -344,11 +339,19 @@ fn old_owners_keep_their_shards_while_the_loads_of_new_owners_fail() {
         )
         .await;
         let objects = cluster.simulation.object_store();
-        objects.add_persistent_rule(Fault::Fail, |request| request.path().contains("/files/"));
+        let rule =
+            objects.add_persistent_rule(Fault::Fail, |request| request.path().contains("/files/"));
         join_all((6..12).map(|index| cluster.start_node(index))).await;
         cluster.simulation.sleep(300 * SECOND).await;
         let report = run_traffic(cluster, &[TABLE], |_| true, async {}).await;
-        HAS_UNLOADED.fetch_or(report.cold_task_count > 0, Relaxed);
+        assert_eq!(report.cold_task_count, 0);
+        let count_held_files =
+            || (0..2).map(|it| cluster.get_node(it).backend.count_loaded_files());
+        let held_count: usize = count_held_files().sum();
+        rule.disable();
+        let recovery = cluster.simulation.sleep(60 * SECOND);
+        let report = run_traffic(cluster, &[TABLE], |_| true, recovery).await;
+        assert_eq!(report.cold_task_count, 0);
+        assert!(count_held_files().sum::<usize>() < held_count);
     });
-    assert!(!HAS_UNLOADED.load(Relaxed), "H107: a shard has no replica");
 }
