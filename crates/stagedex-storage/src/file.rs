@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture, try_join};
@@ -24,8 +23,6 @@ use crate::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, Store};
 
 /// Reading this many unneeded bytes costs about as much as one more request to a local store.
 const MAX_GAP_BYTES: u64 = 256 << 10;
-/// MinIO's 503 for an object of which too few parts pass their checksums, or whose drives are offline.
-const UNREADABLE_OBJECT_CODE: &str = "SlowDownRead";
 
 /// What the requests of one [`Store::read_ranges`] are planned for.
 #[derive(Clone, Copy)]
@@ -208,30 +205,11 @@ impl Store {
     ///
     /// An object counts as damaged if MinIO keeps failing to read it, but reads its own record.
     pub async fn read_unverified_object(&self, file: &FileRef) -> Result<Bytes> {
-        let store = self.with_retry_timeout(self.retry_timeout.min(LARGE_REQUEST_TIMEOUT));
-        let object = match store.download_range(file, 0..file.size_bytes).await {
-            Err(error) if error.is_retryable() => {
-                let is_unreadable = |error: &Error| error.message.contains(UNREADABLE_OBJECT_CODE);
-                let single_attempt = self.with_retry_timeout(Duration::ZERO);
-                let check = single_attempt.check_endpoint(self.select_endpoint(&file.path));
-                if is_unreadable(&error) && check.await.is_ok() {
-                    // The endpoint may have recovered just before its check.
-                    match single_attempt
-                        .download_range(file, 0..file.size_bytes)
-                        .await
-                    {
-                        Err(error) if is_unreadable(&error) => {
-                            let cause = format!("the store answers {UNREADABLE_OBJECT_CODE}");
-                            Err(Error::damaged_file(&file.path, cause))
-                        }
-                        result => result,
-                    }
-                } else {
-                    self.download_range(file, 0..file.size_bytes).await
-                }
-            }
-            result => result,
-        };
+        let read =
+            |store: Self| async move { store.download_range(file, 0..file.size_bytes).await };
+        let index = self.select_endpoint(&file.path);
+        let check = |store: Self| async move { store.check_endpoint(index).await.is_ok() };
+        let object = self.detect_unreadable_object(&file.path, read, check).await;
         Ok(object?.into_bytes())
     }
 

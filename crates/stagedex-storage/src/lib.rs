@@ -48,6 +48,7 @@ mod source_url;
 mod store;
 mod stripes;
 mod table_cache;
+mod unreadable;
 
 pub use checksum::{CHECKSUM_BLOCK_SIZE, ChecksumTable, EncodedFile, verify_object};
 pub use counters::StoreCounters;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use futures::future::BoxFuture;
 use object_store::{GetOptions, PutMode, UpdateVersion};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -372,11 +373,28 @@ impl Store {
         location: &Location<'_>,
         known_version: Option<&ObjectVersion>,
     ) -> Result<RecordChange<Envelope>> {
-        // The box keeps the futures of all readers within the compiler's limit on depth.
+        // The boxes keep the futures of all readers within the compiler's limit on depth.
+        if self.reports_unreadable_records {
+            return self.read_envelope_or_damage(location, known_version).await;
+        }
         Box::pin(confirm_damage(|| {
             self.download_envelope(location, known_version)
         }))
         .await
+    }
+
+    fn read_envelope_or_damage<'a>(
+        &'a self,
+        location: &'a Location<'a>,
+        known_version: Option<&'a ObjectVersion>,
+    ) -> BoxFuture<'a, Result<RecordChange<Envelope>>> {
+        let read = move |store: Self| async move {
+            confirm_damage(|| store.download_envelope(location, known_version)).await
+        };
+        let has_metadata = move |store: Self| async move {
+            matches!(store.read_object_metadata(location).await, Ok(Some(_)))
+        };
+        Box::pin(self.detect_unreadable_object(location.path, read, has_metadata))
     }
 
     async fn download_envelope(
@@ -502,7 +520,7 @@ impl Store {
     }
 }
 
-pub(crate) fn create_put_mode(expected: Option<&ObjectVersion>) -> PutMode {
+fn create_put_mode(expected: Option<&ObjectVersion>) -> PutMode {
     expected.map_or(PutMode::Create, |version| {
         PutMode::Update(UpdateVersion {
             e_tag: version.etag.clone(),

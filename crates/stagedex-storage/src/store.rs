@@ -88,6 +88,8 @@ pub struct Store {
     /// The counters of this handle's label.
     pub(crate) counters: Arc<AtomicCounters>,
     pub(crate) read_goal: ReadGoal,
+    /// See [`Store::with_unreadable_records_as_damage`].
+    pub(crate) reports_unreadable_records: bool,
 }
 
 impl Store {
@@ -154,6 +156,7 @@ impl Store {
             min_attempt_timeout: Duration::ZERO,
             counters,
             read_goal: ReadGoal::Throughput,
+            reports_unreadable_records: false,
         }
     }
 

@@ -271,14 +271,14 @@ impl Peers {
     }
 }
 
-/// Renews `record`, which has just been written, until the node is leaving.
+/// Renews `record`, whose first write has just ended, until the node is leaving.
 pub(crate) async fn run_renewals(peers: Arc<Peers>, own_peer: Arc<Peer>, mut record: NodeRecord) {
     let environment = peers.environment();
     let mut write_time = environment.now();
     while !own_peer.is_leaving() {
         let next = peers.create_record(&record.address, record.has_loopback_url);
         let now = environment.now();
-        if next != record || now >= write_time + RENEWAL_INTERVAL {
+        if next != record || !peers.is_registered() || now >= write_time + RENEWAL_INTERVAL {
             match peers.write_own_record(&next).await {
                 Ok(()) => (record, write_time) = (next, now),
                 Err(error) => tracing::debug!(%error, "cannot renew the record of this node"),

@@ -62,6 +62,9 @@ pub struct Tier<B: Backend> {
 
 impl<B: Backend> Tier<B> {
     /// Registers the node. It loads its share in the background.
+    ///
+    /// If the store can be read but not written, as when it is full, the node starts as if its
+    /// registration had expired, and registers later.
     pub async fn join(
         store: &Store,
         reader: TableReader,
@@ -76,7 +79,12 @@ impl<B: Backend> Tier<B> {
         };
         let (peers, own_peer) = (node.peers.clone(), node.own_peer.clone());
         let record = peers.create_record(&own_peer.address, has_loopback_url);
-        peers.write_own_record(&record).await?;
+        match peers.write_own_record(&record).await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!(%error, "cannot register this node yet");
+            }
+            result => result?,
+        }
         node.peers.discover_peers().await?;
         let spawn = |task: BoxFuture<'static, ()>| {
             let (task, handle) = task.remote_handle();

@@ -8,6 +8,7 @@ from harness import TABLE, create_products, poll_until
 from harness.proxies import HttpProxy, Reply, create_store_error
 from stagedex import TextIndex
 
+from .test_repair import HEAD_KEY
 from .test_stores import PARQUET_CONTENT, use_mock_store
 
 SLOW_TIMEOUT = 400
@@ -94,3 +95,68 @@ def test_verify_names_the_file_that_minio_cannot_read(testbed):
     result = node.send_post(f"/v1/tables/{TABLE}/verify", {}, timeout=SLOW_TIMEOUT)
     [error] = result.require_success()["errors"]
     assert path.rpartition("/")[2] in error
+
+
+def refuse_reads_of_current_head(testbed, proxy, methods):
+    """Answer `methods` as MinIO does for a corrupt object, until the head is replaced."""
+    content = testbed.read_object(HEAD_KEY)
+
+    def handle_request(request):
+        is_read = any(request.matches(method, HEAD_KEY) for method in methods)
+        if is_read and testbed.read_object(HEAD_KEY) == content:
+            return create_store_error(503, "SlowDownRead")
+        return request.forward()
+
+    proxy.handle_http = handle_request
+    return content
+
+
+def test_repair_replaces_a_head_that_minio_cannot_read_and_discards_no_commit(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    coordinator.create_table([{"id": 1}], auto_index=False).add([{"id": 2}])
+    coordinator.stop()
+    refuse_reads_of_current_head(testbed, coordinator.store_proxy, ["GET"])
+    coordinator.start().wait_until_ready()
+
+    report = coordinator.send_post("repair", {"dry_run": True}, timeout=SLOW_TIMEOUT)
+    report = report.require_success()
+    assert report["state"] == "needs_manifest"
+    assert "SlowDownRead" in report["errors"][0]
+    request = {"manifest": report["candidates"][0]["manifest"]}
+    report = coordinator.send_post("repair", request, timeout=SLOW_TIMEOUT).require_success()
+    assert report["state"] == "repaired"
+    rows = testbed.start_query_node().send_query().require_success()["rows"]
+    assert sorted(row["id"] for row in rows) == [1, 2]
+
+
+def test_repair_keeps_a_head_whose_drives_are_offline(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    coordinator.create_table([{"id": 1}], auto_index=False)
+    proxy, methods = coordinator.store_proxy, ["GET"]
+    refuse_reads_of_current_head(testbed, proxy, methods)
+    refuse_read, refused_metadata_reads = proxy.handle_http, []
+
+    def fail_after_first_read(request):
+        if request.matches("GET", HEAD_KEY) and "HEAD" not in methods:
+            methods.append("HEAD")
+        if request.matches("HEAD", HEAD_KEY) and "HEAD" in methods:
+            refused_metadata_reads.append(request.path)
+        return refuse_read(request)
+
+    proxy.handle_http = fail_after_first_read
+    repair = testbed.start_thread(coordinator.send_post, "repair", {}, timeout=SLOW_TIMEOUT)
+    assert poll_until(lambda: refused_metadata_reads, SLOW_TIMEOUT)
+    proxy.clear_fault()
+    assert repair.result().require_success()["state"] == "intact"
+
+
+def test_query_node_starts_on_a_store_that_accepts_no_write(testbed):
+    table = testbed.start_coordinator().create_table([{"id": 1}])
+    proxy = testbed.create_proxy(testbed.store)
+    proxy.intercept_requests("PUT", "", lambda _: create_store_error(507, "InsufficientStorage"))
+    node = testbed.start_query_node(store_proxy=proxy, must_be_ready=False)
+    assert poll_until(lambda: node.send_post("query", {}, timeout=3).status == 200, 60)
+    table.add([{"id": 2}])
+    assert len(node.send_query(consistency="strong").require_success()["rows"]) == 2
+    proxy.clear_fault()
+    node.wait_until_ready()

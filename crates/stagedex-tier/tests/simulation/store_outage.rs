@@ -286,3 +286,26 @@ fn damaged_record_of_a_cut_off_node_lasts_for_its_validity_despite_a_forward_ste
         assert_eq!(unconfirmed_urls, [].into());
     });
 }
+
+#[test]
+fn node_restarts_while_the_store_accepts_no_write_and_registers_later() {
+    run_scenario(async |cluster, _| {
+        let simulation = &cluster.simulation;
+        let writes = (simulation.object_store()).add_persistent_rule(Fault::Fail, |request| {
+            matches!(
+                request.operation,
+                Operation::Put | Operation::Create | Operation::Update
+            )
+        });
+        cluster.kill_node(0);
+        cluster.start_node(0).await;
+        let restarted = cluster.get_node(0);
+        simulation.sleep(100 * SECOND).await;
+        assert!(restarted.backend.count_loaded_files() > 0);
+        assert!(!restarted.tier.peers().is_known_to_leader());
+        writes.disable();
+        simulation.sleep(5 * SECOND).await;
+        assert!(restarted.tier.peers().is_known_to_leader());
+        assert!(restarted.tier.is_ready());
+    });
+}

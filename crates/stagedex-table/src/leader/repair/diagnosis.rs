@@ -53,7 +53,7 @@ fn separate_damage<T>(result: Result<T>) -> Result<Result<T>> {
 }
 
 pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
-    let metadata = &table.metadata;
+    let metadata = &table.create_repair_metadata();
     let (store, path) = (&metadata.store, metadata.layout.get_head_path());
     // It is read before the content, so that the repair cannot replace a later, intact head.
     let mut version = store.read_object_version(&path).await?;
