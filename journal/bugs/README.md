@@ -272,7 +272,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Fixed | [1](h105-writes-starve.md) |
 | H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
-| H107 | Placement unloads what is being queried | Partly fixed | [1](h107-missing-file-ejects-nodes.md) |
+| H107 | Placement unloads what is being queried | Fixed | [1](h107-missing-file-ejects-nodes.md) |
 | H108 | A nearly full file store blocks a drop | Fixed | [1](h108-full-file-store.md) |
 | H109 | A lasting answer counts as an endless outage | Partly fixed | [1](h109-lasting-answers.md) |
 | H110 | A cancelled step leaves things behind | Fixed | [1](h110-steps-leave-things-behind.md) |
@@ -286,7 +286,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H118 | An ejection overloads the other nodes | Partly fixed | [1](h118-ejection-removes-capacity.md) |
 | H119 | A failed log write ends its task | Fixed | [1](h119-failed-log-write.md) |
 | H120 | A 400 of the token service fails builds and queries | Fixed | [1](h120-token-service-error.md) |
-| H121 | A full store stops the leader and restarted nodes | Open | [1](h121-full-store.md) |
+| H121 | A full store stops the leader and restarted nodes | Partly fixed | [1](h121-full-store.md) |
 | H122 | The file store refuses writes after one I/O error | Fixed | [1](h122-file-store-after-an-io-error.md) |
 | H123 | An unreadable cache file stops a node's start | Fixed | [1](h123-unreadable-cache-file.md) |
 | H124 | The head grows while an append is staged | Fixed | [1](h124-head-grows-while-staged.md) |
@@ -358,6 +358,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
 | P111 | Files must agree on a very large struct | Open | [1](p111-struct-that-exceeds-the-example.md) |
+| N11 | The start-up probe misses one coordinator's proxy | Fixed | [1](n11-probe-misses-a-proxy.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
