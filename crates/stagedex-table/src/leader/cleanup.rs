@@ -16,6 +16,7 @@ use super::keep_alives::{read_write_time, write_keep_alive};
 use super::listing::list_objects;
 use super::references::ReferenceCache;
 use super::summaries::{Summaries, get_summarized_serial};
+use super::unrecorded_restores::record_earlier_restores;
 use crate::format::{
     Checkpoint, is_damage, list_obsolete_checkpoints, map_concurrently, read_listed_head,
 };
@@ -66,6 +67,8 @@ pub(super) struct CleanupState {
     observation_time: Duration,
     ages: ObjectAges,
     references: ReferenceCache,
+    /// See [`record_earlier_restores`].
+    unresolved_restore_id: Option<VersionId>,
 }
 
 impl CleanupState {
@@ -133,6 +136,9 @@ pub(super) async fn run_pass(
     let before = table.read_snapshot().await?;
     check_lineage(table, &before, &objects).await?;
     state.observe_head(&before.stored.head, store.environment().now());
+    if !dry_run {
+        record_earlier_restores(table, &before, &mut state.unresolved_restore_id).await?;
+    }
 
     let planner = Planner {
         table,

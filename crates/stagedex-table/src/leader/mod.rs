@@ -11,6 +11,7 @@ mod references;
 mod repair;
 mod reservation;
 mod summaries;
+mod unrecorded_restores;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
