@@ -14,4 +14,4 @@ Found by an independent test by a model. Eight of its eleven ways ended with [th
 
 **Cost.** A table whose struct already has the wrong field keeps it, and must be created again.
 
-**Open.** A file whose vectors are all `[]` still has no dimension, if no earlier file of its task has given one. The survey of untyped columns reports that, and does not know that other files follow. See `known_issues/test_lakehouse_issues.py`.
+**Empty lists.** A file whose vectors are all `[]` failed the import, unless an earlier file of its task had given the dimension. The survey of an imported object now leaves such a column untyped, as it does for nulls. If no object gives a type, decoding reports the same error. `test_import_accepts_an_embedding_column_whose_first_file_has_only_empty_lists` and `test_empty_list_of_the_first_file_is_kept_or_refused` failed without that. As in any inference, a file's first 128 lists stand for it.

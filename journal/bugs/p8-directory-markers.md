@@ -10,4 +10,6 @@ Found by an independent test by a model.
 
 **Cost.** One HEAD for each such key.
 
-**Left.** A marker that has content and nothing below it is still taken for an object, and fails the import by name. To recognize it would take a HEAD for every object. `test_import_skips_a_directory_marker_with_content` is expected to fail.
+**Markers with content.** One with nothing selected below it still failed the import. A HEAD for every object would be too slow, so only those are checked that would fail anyway: by their name, or because no Parquet file is that short. Each is skipped only if the listing of `key/` shows something and `key` does not exist. Absence alone would also skip a file that was renamed after the listing. `test_import_skips_a_directory_marker_with_content` and `test_import_skips_only_a_marker_among_objects_without_an_extension` failed without it. A valid source pays no request.
+
+**Left.** A marker of 12 bytes or more is read as an object if its name ends in `.parquet`, or with `--format parquet`. The import then fails and names it. It has no test.

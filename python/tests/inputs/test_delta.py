@@ -292,6 +292,27 @@ def test_added_embedding_column_whose_first_file_has_only_nulls_is_a_vector(sour
     assert source.table.describe()["schema"][2]["type"] == "vector"
 
 
+@pytest.mark.parametrize("empty_count", [1, 9])
+@pytest.mark.parametrize("mode", [None, "append", "upsert", "replace"])
+def test_import_accepts_an_embedding_column_whose_first_file_has_only_empty_lists(
+    source, empty_count, mode
+):
+    if mode:
+        source.table.add([{"id": 0, "day": 0, "embedding": None}])
+    keys = range(empty_count + 1)
+    embeddings = pa.array([[]] * empty_count + [[0.5, 1.5]], pa.list_(pa.float32()))
+    source.write_rows({"id": keys, "day": keys, "embedding": embeddings}, partition_by=["day"])
+    options = {"since_version": source.table.describe()["version"]} if mode == "replace" else {}
+    source.import_rows(mode=mode or "append", **options)
+    expected = [None] * (empty_count + (mode == "append")) + [[0.5, 1.5]]
+    assert [row["embedding"] for row in read_table(source.table)] == expected
+
+
+def test_embedding_column_of_only_empty_lists_is_refused(source):
+    source.write_rows({"id": [1], "embedding": pa.array([[]], pa.list_(pa.float32()))})
+    source.assert_refused('column "embedding": every vector is null or empty')
+
+
 def test_embedding_column_without_values_becomes_a_vector_in_a_later_import(source):
     source.write_rows({"id": [1], "embedding": pa.array([None], pa.list_(pa.float32()))})
     assert source.assert_imported() == [{"id": 1, "embedding": None}]
@@ -346,6 +367,16 @@ def test_empty_list_is_refused_if_another_file_made_its_column_a_vector(source, 
     rows = create_scores(range(3), [[1.5] * length, [1.5] * length, []])
     source.write_rows(rows | {"part": ["a", "b", "b"]}, partition_by=["part"])
     source.assert_refused('row 1, column "scores": the list is empty')
+
+
+@pytest.mark.parametrize("later", [[[1.5], [1.5, 2.5]], [[1.5] * 20] * 2], ids=["list", "vector"])
+def test_empty_list_of_the_first_file_is_kept_or_refused(source, later):
+    rows = create_scores(range(3), [[], *later])
+    source.write_rows(rows | {"part": ["a", "b", "b"]}, partition_by=["part"])
+    if later[0] == later[1]:
+        source.assert_refused('row 0, column "scores": the list is empty')
+    else:
+        assert [row["scores"] for row in source.assert_imported()] == [[], *later]
 
 
 def test_widened_type_applies_to_earlier_files(source):

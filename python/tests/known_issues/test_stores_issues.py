@@ -1,26 +1,8 @@
 """Open bugs in the subject of `storage/test_stores.py`."""
 
-from harness import IMPORT_PREFIX
 from storage.test_stores import PARQUET_CONTENT, use_mock_store
 
 from . import mark_known_issue
-
-
-@mark_known_issue("P8: a marker with content and no key below it counts as an object", strict=True)
-def test_import_skips_a_directory_marker_with_content(testbed):
-    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
-
-    def set_marker_size(request):
-        reply = request.forward()
-        reply.body = reply.body.replace(b"<Size>0</Size>", b"<Size>1</Size>")
-        return reply
-
-    # PyArrow writes only empty markers.
-    worker.store_proxy.intercept_requests("GET", "list-type", set_marker_size)
-    testbed.write_object("incoming/day-1.parquet", PARQUET_CONTENT)
-    testbed.open_bucket().create_dir("incoming/day-2.parquet")
-    status = coordinator.wait_for_build(coordinator.create_table().import_parquet(IMPORT_PREFIX))
-    assert status["state"] == "committed", status["error"]
 
 
 @mark_known_issue("P8: a key with an empty segment fails the whole listing", strict=True)

@@ -61,6 +61,37 @@ def test_import_skips_a_directory_marker(testbed, node):
     assert status["state"] == "committed", status["error"]
 
 
+def test_import_skips_a_directory_marker_with_content(testbed):
+    coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
+
+    def set_marker_size(request):
+        reply = request.forward()
+        reply.body = reply.body.replace(b"<Size>0</Size>", b"<Size>1</Size>")
+        return reply
+
+    # PyArrow writes only empty markers.
+    worker.store_proxy.intercept_requests("GET", "list-type", set_marker_size)
+    testbed.write_object("incoming/day-1.parquet", PARQUET_CONTENT)
+    testbed.open_bucket().create_dir("incoming/day-2.parquet")
+    status = coordinator.wait_for_build(coordinator.create_table().import_parquet(IMPORT_PREFIX))
+    assert status["state"] == "committed", status["error"]
+
+
+@pytest.mark.parametrize("name", ["logs/", "logs"])
+def test_import_skips_only_a_marker_among_objects_without_an_extension(testbed, name):
+    store, coordinator = use_mock_store(testbed, "gs"), testbed.start_coordinator()
+    testbed.start_worker()
+    store.put_object("incoming/rows.parquet", PARQUET_CONTENT)
+    store.put_object(f"incoming/{name}", b"This object stands for a directory.")
+    store.put_object("incoming/logs/_SUCCESS", b"")
+    job = coordinator.create_table().import_parquet("gs://stagedex/incoming")
+    status = coordinator.wait_for_build(job)
+    if name.endswith("/"):
+        assert status["state"] == "committed", status["error"]
+    else:
+        assert "incoming/logs does not end in .parquet" in str(status["error"])
+
+
 def test_import_reads_an_object_with_a_non_ascii_header(testbed):
     coordinator, worker = testbed.start_coordinator(), testbed.start_worker(store_proxy=True)
 

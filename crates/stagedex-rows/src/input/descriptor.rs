@@ -245,6 +245,11 @@ impl Input {
         }
     }
 
+    /// Whether this is one of the objects of an import.
+    pub(super) fn is_imported(&self) -> bool {
+        matches!(self.source, Source::Remote(_))
+    }
+
     /// Returns all bytes of the input.
     pub fn read_content(&self) -> Result<Bytes> {
         let content = self.source.read_bytes(0, self.source.len() as usize);

@@ -72,11 +72,6 @@ pub(super) struct ListSample {
 }
 
 impl ListSample {
-    /// Whether the column has had only nulls.
-    pub fn is_empty(&self) -> bool {
-        self.lengths.is_empty()
-    }
-
     fn is_full(&self) -> bool {
         self.lengths.len() == SAMPLE_LIST_COUNT
     }

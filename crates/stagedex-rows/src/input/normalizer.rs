@@ -12,12 +12,11 @@ use super::expansion::TOTAL_LIMIT;
 use super::format::InputFormat;
 use super::omissions::{Omissions, PartialRows, find_field_values};
 use super::schema_checks::{check_unique_field_names, check_unique_names};
-use super::schema_inference::is_pandas_index;
-use super::source::Source;
+use super::schema_inference::{create_dimension_error, is_pandas_index};
 use super::value_errors::{ValueError, format_location};
 use super::vectors::ConversionRules;
 use crate::array_size::{measure_array, measure_null};
-use crate::column_type::canonicalize_type;
+use crate::column_type::{canonicalize_type, get_item_type};
 use crate::{create_arrow_schema, format_column_type};
 
 const MAX_BATCH_ROW_COUNT: u64 = 8192;
@@ -75,7 +74,7 @@ impl Normalizer {
         let slot_bytes = fields.map(|field| measure_null(field.data_type()).max(16));
         let max_row_count = MAX_BATCH_BYTES / slot_bytes.sum::<u64>().max(1);
         let rules = schema.columns.iter().map(|column| ConversionRules {
-            quotes_values: !matches!(input.source, Source::Remote(..)),
+            quotes_values: !input.is_imported(),
             requires_exact_vectors: input.exact_vector_names.contains(&column.name),
             is_declared_list: input.view.is_some(),
         });
@@ -271,7 +270,10 @@ fn match_columns(
             )));
         }
         let canonical_type = canonicalize_type(field.data_type(), &DataType::Null)?;
-        let type_error = if !is_convertible(&canonical_type, &column_type) {
+        let has_floats = get_item_type(&canonical_type).is_some_and(DataType::is_floating);
+        let type_error = if column.takes_any_type() && has_floats {
+            Some(create_dimension_error())
+        } else if !is_convertible(&canonical_type, &column_type) {
             let (actual, expected) = (field.data_type(), format_column_type(&column.column_type));
             let message = format!("the type is {actual}, expected {expected}");
             Some(Error::invalid_input(message))

@@ -19,7 +19,6 @@ use super::json_times::TimeParts;
 use super::parquet_file::{ParquetFile, Selection};
 use super::precision::get_decimal_scale;
 use super::schema_checks::{check_unique_field_names, check_unique_names, create_schema};
-use super::source::Source;
 use super::spark_vectors::{find_dimension, is_spark_vector};
 use super::time_survey::is_narrow_time;
 use super::vectors::ListRows;
@@ -130,6 +129,11 @@ impl InputColumn {
         Ok(())
     }
 
+    /// Whether the column may hold vectors, but has none that shows their dimension.
+    pub fn lacks_dimension(&self) -> bool {
+        self.sample.as_ref().is_some_and(|it| !it.has_values()) && self.infer_type().is_err()
+    }
+
     pub fn infer_type(&self) -> Result<ColumnType> {
         let (name, data_type) = (self.field.name(), self.field.data_type());
         if let Some(dimension @ 1..=MAX_DIMENSION) = self.spark_dimension {
@@ -158,13 +162,17 @@ impl InputColumn {
                 .map_err(|error| error.with_context(format!("column {name:?}")));
         }
         if !sample.has_values() && (self.is_narrow() || is_embedding_name(name)) {
-            return Err(Error::invalid_input(format!(
-                "column {name:?}: every vector is null or empty, so the dimension is unknown; \
-                 include one vector in the first append, or create the table with a schema"
-            )));
+            return Err(create_dimension_error().with_context(format!("column {name:?}")));
         }
         create_column_type(name, data_type)
     }
+}
+
+pub(super) fn create_dimension_error() -> Error {
+    Error::invalid_input(
+        "every vector is null or empty, so the dimension is unknown; include one vector in the \
+         first append, or create the table with a schema",
+    )
 }
 
 /// Whether `field` has the type `Null`, or is a list of it.
@@ -235,11 +243,9 @@ fn infer_schema(
             }
         }
     }
-    // If all vectors of an imported object are null, another object decides their dimension.
-    let is_imported = matches!(input.source, Source::Remote(_));
-    for column in columns.iter_mut().filter(|_| is_imported) {
-        if column.sample.as_ref().is_some_and(ListSample::is_empty) && column.infer_type().is_err()
-        {
+    // If all vectors of an imported object are null or empty, another object decides their dimension.
+    for column in columns.iter_mut().filter(|_| input.is_imported()) {
+        if column.lacks_dimension() {
             *column =
                 InputColumn::new(&Field::new(column.field.name(), DataType::Null, true).into());
         }

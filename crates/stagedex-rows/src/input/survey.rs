@@ -26,7 +26,7 @@ use super::parquet_file::{ParquetFile, Selection};
 /// reports them with their rows.
 pub(super) trait ColumnSurvey: Sized {
     /// Returns `None` if this survey cannot change `column`, which has `data_type` and can widen.
-    fn new(column: &Column, data_type: DataType, format: InputFormat) -> Option<Self>;
+    fn new(column: &Column, data_type: DataType, input: &Input) -> Option<Self>;
     /// Returns a pattern for at least the start of each JSON value that can change the column.
     fn get_value_pattern(&self) -> &'static str;
     fn add_json_value(&mut self, value: &Value);
@@ -48,8 +48,7 @@ pub(super) fn widen_columns<Survey: ColumnSurvey>(
     let (mut columns, mut surveys) = (Vec::new(), Vec::new());
     for (schema_index, column) in schema.columns.iter().enumerate() {
         if column.can_widen
-            && let Some(survey) =
-                Survey::new(column, get_arrow_type(&column.column_type)?, input.format)
+            && let Some(survey) = Survey::new(column, get_arrow_type(&column.column_type)?, input)
         {
             columns.push(SurveyedColumn {
                 schema_index,

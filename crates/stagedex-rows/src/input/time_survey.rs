@@ -9,7 +9,7 @@ use arrow_schema::{DataType, FieldRef, TimeUnit};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result};
 
-use super::format::InputFormat;
+use super::descriptor::Input;
 use super::json_times::{TimeParts, exceeds_nanosecond_range};
 use super::precision::count_nanosecond_digits;
 use super::survey::ColumnSurvey;
@@ -48,7 +48,7 @@ impl TimeSurvey {
 }
 
 impl ColumnSurvey for TimeSurvey {
-    fn new(_: &Column, data_type: DataType, _: InputFormat) -> Option<Self> {
+    fn new(_: &Column, data_type: DataType, _: &Input) -> Option<Self> {
         is_narrow_time(&data_type).then(|| Self {
             data_type,
             parts: TimeParts::default(),

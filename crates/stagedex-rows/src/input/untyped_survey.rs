@@ -6,6 +6,7 @@ use arrow_schema::{DataType, FieldRef};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Error, Result, WideningLimits};
 
+use super::descriptor::Input;
 use super::embeddings::ListSample;
 use super::format::InputFormat;
 use super::json_inference::JsonType;
@@ -29,6 +30,7 @@ pub(super) struct UntypedSurvey {
     column_name: String,
     stored_limits: WideningLimits,
     is_csv: bool,
+    is_imported: bool,
     has_text: bool,
     has_date: bool,
     exceeds_nanosecond_range: bool,
@@ -39,11 +41,12 @@ pub(super) struct UntypedSurvey {
 }
 
 impl ColumnSurvey for UntypedSurvey {
-    fn new(column: &Column, _: DataType, format: InputFormat) -> Option<Self> {
+    fn new(column: &Column, _: DataType, input: &Input) -> Option<Self> {
         column.is_untyped().then(|| Self {
             column_name: column.name.clone(),
             stored_limits: column.widening_limits,
-            is_csv: format == InputFormat::Csv,
+            is_csv: input.format == InputFormat::Csv,
+            is_imported: input.is_imported(),
             ..Self::default()
         })
     }
@@ -103,6 +106,10 @@ impl ColumnSurvey for UntypedSurvey {
         // A vector cannot hold a stored empty list.
         let may_be_vector = !self.stored_limits.has_empty_list;
         let column_type = match &self.arrow_column {
+            // Another object may give the dimension. If none does, decoding refuses the lists.
+            Some(input) if may_be_vector && self.is_imported && input.lacks_dimension() => {
+                return Ok(());
+            }
             Some(input) if may_be_vector => input.infer_type()?,
             Some(input) => create_column_type(&column.name, input.field.data_type())?,
             None => {

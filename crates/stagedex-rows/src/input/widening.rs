@@ -11,7 +11,7 @@ use arrow_schema::{DataType, FieldRef};
 use serde_json::Value;
 use stagedex_core::{Column, ColumnType, Result};
 
-use super::format::InputFormat;
+use super::descriptor::Input;
 use super::json_numbers::MAX_EXACT_INTEGER;
 use super::survey::ColumnSurvey;
 use crate::leaves::{count_leaves, list_child_types, map_leaf_types, visit_leaves};
@@ -43,7 +43,7 @@ pub(super) struct NumberSurvey {
 }
 
 impl ColumnSurvey for NumberSurvey {
-    fn new(_: &Column, data_type: DataType, _: InputFormat) -> Option<Self> {
+    fn new(_: &Column, data_type: DataType, _: &Input) -> Option<Self> {
         has_int64_leaf(&data_type).then(|| Self {
             leaves: vec![LeafNumbers::default(); count_leaves(&data_type)],
             data_type,

@@ -19,6 +19,8 @@ use crate::context::AttemptFiles;
 pub(super) const MAX_OBJECT_COUNT: usize = 100_000;
 /// A commit marker of this size lists more than `MAX_OBJECT_COUNT` files.
 const MAX_MARKER_BYTES: u64 = 32 << 20;
+/// Two magic numbers and the length of the footer.
+const MIN_PARQUET_BYTES: u64 = 12;
 
 pub(super) struct SourceListing<'a> {
     bucket: &'a SourceBucket,
@@ -110,6 +112,12 @@ impl<'a> SourceListing<'a> {
         Ok(objects)
     }
 
+    fn is_directory(&self, key: &str) -> Result<bool> {
+        let prefix = format!("{key}/");
+        let objects = self.files.block_on(self.bucket.probe_prefix(&prefix, 1))?;
+        Ok(!objects.is_empty())
+    }
+
     pub fn list_objects(&self, ignore_extensions: bool) -> Result<Vec<SourceObject>> {
         let url = self.bucket.url();
         let has_extension = |object: &SourceObject| {
@@ -130,16 +138,20 @@ impl<'a> SourceListing<'a> {
         objects.retain(|object| {
             object.size_bytes > 0 || (has_extension(object) && !directories.contains(&object.key))
         });
-        // A marker may also have content, or only skipped objects below it.
+        // A marker may also have content, or only skipped objects below it. An object that would fail
+        // the import is one if the listing of `key/` shows it.
+        let has_wrong_name = |object: &SourceObject| !ignore_extensions && !has_extension(object);
         let mut markers = BTreeSet::new();
-        for SourceObject {
-            key, size_bytes, ..
-        } in &objects
-        {
-            if (*size_bytes == 0 || directories.contains(key))
-                && !self.files.block_on(self.bucket.has_object(key))?
-            {
+        for object in &objects {
+            let key = &object.key;
+            let is_invalid = has_wrong_name(object) || object.size_bytes < MIN_PARQUET_BYTES;
+            let may_be_marker = object.size_bytes == 0
+                || directories.contains(key)
+                || (is_invalid && self.is_directory(key)?);
+            if may_be_marker && !self.files.block_on(self.bucket.has_object(key))? {
                 markers.insert(key.clone());
+            } else if has_wrong_name(object) {
+                break;
             }
         }
         objects.retain(|object| !markers.contains(&object.key));
@@ -152,10 +164,7 @@ impl<'a> SourceListing<'a> {
                 url.format_object(&objects[1].key)
             )));
         }
-        match objects
-            .iter()
-            .find(|object| !ignore_extensions && !has_extension(object))
-        {
+        match objects.iter().find(|object| has_wrong_name(object)) {
             Some(object) => Err(Error::invalid_input(format!(
                 "{} does not end in .parquet; if it is Parquet, pass --format parquet or set \
                  ignore_extensions",
