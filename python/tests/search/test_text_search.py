@@ -230,6 +230,13 @@ def test_thai_phrase_that_ends_before_a_mark_is_found(table):
     assert list_keys(table.search().phrase("กินข")) == [0]
 
 
+@pytest.mark.parametrize("phrase", ["สีดำ", "ชาดำ", "ສີດຳ"])
+def test_phrase_that_ends_in_a_grapheme_of_two_letters_is_found(table, phrase):
+    index_titles(table, [phrase, f"iPhone {phrase}", phrase[:-1], phrase * 2])
+    assert list_keys(table.search().phrase(phrase)) == [0, 1, 3]
+    assert list_keys(table.search().phrase(phrase[:-1])) == [0, 1, 2, 3]
+
+
 def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
     index_titles(table, ["ນົມ™", "ຂ້າວຫນົມ", "ໝໍ້", "№ ມໍ້", "ຂ້າວຫນົມ™"])
     assert list_keys(table.search().phrase("ນົມ™")) == [0, 4]

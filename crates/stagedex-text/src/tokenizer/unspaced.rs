@@ -7,7 +7,7 @@
 
 use std::sync::LazyLock;
 
-use icu_segmenter::{WordSegmenter, WordSegmenterBorrowed};
+use icu_segmenter::{GraphemeClusterSegmenter, WordSegmenter, WordSegmenterBorrowed};
 use jieba_rs::Jieba;
 
 use super::normalization::is_mark;
@@ -193,6 +193,12 @@ impl<'a> Clusters<'a> {
         let mut boundaries: Vec<_> = (0..self.cluster_count()).filter(is_start).collect();
         if role != TextRole::Phrase || boundaries.is_empty() {
             boundaries.push(self.cluster_count());
+        } else {
+            // No word of a document ends inside a grapheme, which may have several clusters, as `ดำ` has.
+            let offsets = GraphemeClusterSegmenter::new().segment_str(self.run);
+            let last_offset = offsets.filter(|&offset| offset < self.run.len()).last();
+            let last_index = self.count_clusters_before(last_offset.unwrap_or(0));
+            boundaries.truncate(boundaries.partition_point(|&it| it <= last_index).max(1));
         }
         let (start, end) = (boundaries[0], boundaries[boundaries.len() - 1]);
         let mut ranges = self.list_unigrams();
