@@ -177,6 +177,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A113 | A dropped table is served during an upgrade | Fixed | [1](a113-stale-reads-under-an-earlier-leader.md) |
 | A114 | An unsigned integer makes a column of CSV text | Fixed | [1](a114-unsigned-integers-become-text.md) |
 | A115 | A timestamp without a zone is compared as UTC | Fixed | [1](a115-local-time-is-compared-as-utc.md) |
+| A116 | A Thai or Lao phrase misses its own row | Fixed | [1](a116-phrase-is-cut-inside-a-grapheme.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
@@ -347,7 +348,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P53 | An upsert that skips all its rows refuses a replacement | Fixed | [1](../history-check-writes.md) |
 | P54 | A directory of CSV files with a late text column is refused | Fixed | [1](../input-check.md) |
 | P100 | Deleted rows stay beyond their limit | Fixed | [1](p100-deleted-rows-stay.md) |
-| P101 | Valid lakehouse tables are refused | Partly fixed | [1](../lakehouse-metadata.md), [2](p101-valid-tables-are-refused.md) |
+| P101 | Valid lakehouse tables are refused | Fixed | [1](../lakehouse-metadata.md), [2](p101-valid-tables-are-refused.md) |
 | P102 | Valid queries are refused | Partly fixed | [1](p102-valid-queries-are-refused.md) |
 | P103 | Ordinary writes are refused | Partly fixed | [1](p103-ordinary-writes-are-refused.md) |
 | P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |

@@ -11,4 +11,4 @@ that may hold other text.
 
 **Test.** `test_bound_dates.py`.
 
-**Cost.** A program that compares a declared `string` column with a bound date now gets 400, and must pass `isoformat()`.
+**Cost.** A program that compares a bound date with a `string` column that cannot widen, such as a declared one or that of a frame, now gets 400, and must pass `isoformat()`. An independent test by a model found that the changelog named only declared columns.
