@@ -21,7 +21,7 @@ round reads one defective segment of each index and groups by fragment; a third 
 Other defective segments and fragments are reported with their counts. A sound version takes one round.
 
 **No transaction.** The tasks write nothing, so the leader schedules them as a build without a log, and gets
-leases, backups and retries for free. The query node holds the pin. A change of leader restarts the round.
+leases, backups and retries for free. The query node holds the pin. A change of leader restarts the round's [unfinished jobs](bugs/h131-verify-starts-over.md).
 
 **Without workers.** `verify` must work with every coordinator down. When the leader does not answer or has
 no responsive worker, the query node runs tasks itself for 10 s, and then offers the rest again. A read that

@@ -1,9 +1,15 @@
 # H131: `verify` starts over after an outage, and rereads directories
 
-Found by an independent test by a model. It is open, and no fix was tried. Its results are right.
+Found by an independent test by a model. The results of `verify` were right.
 
 **Symptom.** With all workers absent for 1 s at 80% of the run, `verify` took 60 s and 2,903 reads instead of 29 s and 1,602. Without a fault, it read the directory of one vector segment 104 times.
 
-**Cause.** The leader returns the outputs of all tasks or an error, and the query node then submits every task again. Each index file is checked through a new `VerifiedFiles`, which keeps only one file.
+**Cause.** The leader returns the outputs of all tasks of a job or an error, and the query node sent one job. Each index file was checked through a new `VerifiedFiles`, which keeps only one file.
 
-Whether either explains the unfinished `verify` of [the run at full size](../fleet-full-size.md) is unknown.
+**Fix.** The query node sends up to 16 jobs at once, and keeps the outputs of each that ends. The leader leases tasks in the order of their jobs, so they end one after another, and still fill any fleet. A stream of outputs would lose even less, but needs a new message. A task keeps the last file that it has read besides the checked one.
+
+**Tests.** `outputs_of_workers_outlast_their_loss` and `task_reads_the_directory_of_a_vector_segment_once_for_all_other_files`.
+
+**Cost.** An outage still loses the unfinished jobs, normally one or two sixteenths of the work. Each task of up to 16 files or 64 MiB reads the directory once, and holds it.
+
+Whether either cause explains the unfinished `verify` of [the run at full size](../fleet-full-size.md) is unknown.

@@ -1,10 +1,11 @@
 //! Runs the tasks of `verify` on the workers or, if they are absent or slower, as expensive jobs of this node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use stagedex_core::{Error, FileRef, Result, memory};
 use stagedex_storage::Store;
 use stagedex_table::VersionRecord;
@@ -19,6 +20,10 @@ const LOCAL_WORK_DURATION: Duration = Duration::from_secs(10);
 /// What one node verifies in a second.
 const LOCAL_BYTES_PER_SECOND: f64 = 260e6;
 const MIN_WORKER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A job of the workers returns all of its outputs or none, so a round has up to this many jobs. The
+/// leader starts the tasks of one after those of another, so an outage loses few outputs.
+const MAX_JOB_COUNT: usize = 16;
+const MIN_JOB_TASK_COUNT: usize = 4;
 
 /// The workers of the cluster.
 #[async_trait]
@@ -49,14 +54,10 @@ impl Verifier<'_> {
         while let Some(mut tasks) = verification.plan_round() {
             while !tasks.is_empty() {
                 if let Some(workers) = self.workers {
-                    let job = workers.run_verify_tasks(table, version, &tasks);
-                    match self.wait_for_workers(&tasks, job).await {
-                        Ok(outputs) => {
-                            outputs
-                                .into_iter()
-                                .for_each(|output| verification.add_output(output));
-                            break;
-                        }
+                    let cost_bytes = tasks.iter().map(|task| task.read_cost_bytes).sum();
+                    let jobs = run_jobs(workers, table, version, &mut tasks, &mut verification);
+                    match self.wait_for_workers(cost_bytes, jobs).await {
+                        Ok(()) => break,
                         Err(error) => tracing::info!(table, %error, "verifying without workers"),
                     }
                 }
@@ -67,13 +68,12 @@ impl Verifier<'_> {
     }
 
     /// Workers may be busy, and lose their results with their leader. So if this node could soon
-    /// finish `tasks` itself, it waits for their `job` only for as long as that would take.
+    /// finish tasks of `cost_bytes` itself, it waits for their `job` only for as long as that would take.
     async fn wait_for_workers<T>(
         &self,
-        tasks: &[VerifyTask],
+        cost_bytes: u64,
         job: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let cost_bytes: u64 = tasks.iter().map(|task| task.read_cost_bytes).sum();
         let local_duration = Duration::from_secs_f64(cost_bytes as f64 / LOCAL_BYTES_PER_SECOND);
         if local_duration > LOCAL_WORK_DURATION {
             return job.await;
@@ -83,7 +83,7 @@ impl Verifier<'_> {
         result.ok_or_else(|| Error::unavailable(format!("the workers took over {timeout:.1?}")))?
     }
 
-    /// Removes and runs at least one of `tasks`.
+    /// Removes and runs at least one of `tasks`, if there are any.
     async fn run_some_tasks(
         &self,
         tasks: &mut Vec<VerifyTask>,
@@ -138,4 +138,34 @@ impl Verifier<'_> {
             .run_job(Duration::MAX, start_attempt)
             .await
     }
+}
+
+/// Runs `tasks` on the `workers`, until the first job fails. At any time, including after a cancellation,
+/// `tasks` has exactly those whose output `verification` lacks.
+async fn run_jobs(
+    workers: &dyn VerifyWorkers,
+    table: &str,
+    version: VersionRecord,
+    tasks: &mut Vec<VerifyTask>,
+    verification: &mut Verification,
+) -> Result<()> {
+    let job_task_count = tasks.len().div_ceil(MAX_JOB_COUNT).max(MIN_JOB_TASK_COUNT);
+    let jobs = Vec::from_iter(tasks.chunks(job_task_count).map(<[_]>::to_vec));
+    let mut unfinished = BTreeMap::from_iter(jobs.iter().enumerate());
+    let mut running = FuturesUnordered::new();
+    for (&index, &job) in &unfinished {
+        let outputs = workers.run_verify_tasks(table, version, job);
+        running.push(outputs.map_ok(move |outputs| (index, outputs)));
+    }
+    while let Some((index, outputs)) = running.try_next().await? {
+        for output in outputs {
+            verification.add_output(output);
+        }
+        unfinished.remove(&index);
+        tasks.clear();
+        unfinished
+            .values()
+            .for_each(|it| tasks.extend_from_slice(it));
+    }
+    Ok(())
 }

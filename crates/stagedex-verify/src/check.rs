@@ -14,7 +14,7 @@ use stagedex_search::get_index_type;
 use stagedex_table::Manifest;
 use stagedex_vector::find_omitted_rows;
 
-use crate::files::{ReadObject, VerifiedFiles};
+use crate::files::{ReadObject, SegmentFiles, VerifiedFiles};
 use crate::task::{GroupChecksums, Grouping, SegmentPosition, TaskInput, VerifyOutput, VerifyTask};
 
 /// The row count and the deleted offsets of each fragment of a segment.
@@ -45,12 +45,17 @@ pub fn run_task(
     match &task.input {
         TaskInput::IndexFiles(position, file_positions) => {
             let fragments = checker.read_deletions(*position, stored_files)?;
+            let shared = VerifiedFiles::new(read_object);
             for &file in file_positions {
-                let files = VerifiedFiles::new(read_object);
+                let files = SegmentFiles {
+                    checked_file: &position.get_segment(manifest).files[file],
+                    checked: &VerifiedFiles::new(read_object),
+                    shared: &shared,
+                };
                 let result = checker.check_index_file(&files, *position, file, &fragments);
                 checker.record_result(result, &[*position])?;
                 // The check may have stopped at another file of the segment.
-                let result = files.verify_file(&position.get_segment(manifest).files[file]);
+                let result = files.checked.verify_file(files.checked_file);
                 checker.record_result(result, &[*position])?;
             }
         }
@@ -143,7 +148,7 @@ impl Checker<'_> {
 
     fn check_index_file(
         &mut self,
-        files: &VerifiedFiles<'_>,
+        files: &SegmentFiles<'_>,
         position: SegmentPosition,
         file: usize,
         fragments: &FragmentRows,

@@ -35,6 +35,12 @@ impl<'a> VerifiedFiles<'a> {
         Ok(())
     }
 
+    fn slice_file(&self, (file, range): &RangeRequest<'_>) -> Result<Bytes> {
+        file.check_range(range)?;
+        let content = self.load_file(file)?;
+        Ok(content.slice(range.start as usize..range.end as usize))
+    }
+
     fn load_file(&self, file: &FileRef) -> Result<Bytes> {
         let mut last_file = self.last_file.lock();
         last_file.take_if(|(path, _)| *path != file.path);
@@ -55,11 +61,24 @@ impl<'a> VerifiedFiles<'a> {
 
 impl FileSource for VerifiedFiles<'_> {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
-        let read = |(file, range): &RangeRequest<'_>| {
-            file.check_range(range)?;
-            Ok(self
-                .load_file(file)?
-                .slice(range.start as usize..range.end as usize))
+        requests.iter().map(|it| self.slice_file(it)).collect()
+    }
+}
+
+/// The files of a segment during the check of one of them.
+pub(crate) struct SegmentFiles<'a> {
+    pub checked_file: &'a FileRef,
+    /// Reads `checked_file`.
+    pub checked: &'a VerifiedFiles<'a>,
+    /// Reads the others, such as a directory, and keeps the last for the check of the next file.
+    pub shared: &'a VerifiedFiles<'a>,
+}
+
+impl FileSource for SegmentFiles<'_> {
+    fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
+        let read = |request: &RangeRequest<'_>| match request.0.path == self.checked_file.path {
+            true => self.checked.slice_file(request),
+            false => self.shared.slice_file(request),
         };
         requests.iter().map(read).collect()
     }

@@ -10,4 +10,5 @@ mod reported_failures;
 mod requests;
 mod search;
 mod sharding;
+mod verification;
 mod version_changes;
