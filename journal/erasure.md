@@ -50,6 +50,24 @@ catch-up indexes its rows with the same model. The head's `compacted_fragments` 
 deleted whole. Queries of the build wait meanwhile; dropping the segments from their view would have scanned
 most of the table.
 
+If the build is published during the purge, the later commit of the two is stale, and its driver plans a further
+round: the purge adopts the new index, or the build indexes the moved rows. Making one wait for the other would
+not be safe alone, since a delayed commit can arrive at any time.
+
+## What a staged build holds
+
+It holds all versions since its base. Its obsolete segments, its earlier change files and its log have purged
+values too.
+
+| Option | Objection |
+| --- | --- |
+| It releases the versions before the purge, and cleanup sweeps its obsolete jobs | A successor plans from the base manifest, and a query may read an earlier change. The log cannot be truncated, and has key ranges and task outputs. |
+| The purge ends it | That was the first symptom of P109. |
+| **It ends when only staged builds still hold those versions** | With a retention below `staged_timeout_ms`, it can end early. |
+
+The purge records its version for each open build, and the swap that would expire the earlier versions closes those
+that are staged. Their files then stay for one more delay of expiry, like those of any staged build.
+
 ## The upgrade from 0.4.0
 
 Retention counts from a checkpoint, which 0.4.0 did not write. Counting from the manifest instead would end it

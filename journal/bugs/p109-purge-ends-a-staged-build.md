@@ -1,13 +1,14 @@
 # P109: A purge ends a staged build of another index
 
-Found by an independent test by a model.
+Found by an independent test by a model. A second one found the other symptoms, in the first fix.
 
-**Symptom.** The purge committed at once, and the staged build ended in `conflict`.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The purge committed at once, and the staged build ended in `conflict`. | A purge neither waited for a staged build, nor did that build index the compacted fragments again. | The build [indexes them again](../erasure.md#a-staged-build-of-another-index), and its queries wait for that. |
+| Of 96 publications during a purge, 16 ended the purge in `conflict`, and 2 the build. If the purge compacted nothing, both committed, and the new index had a purged value. | Only a staged build adopted an index after its first round. And each build could commit between the other's last plan and its swap. | A purge adopts too. The head answers the later commit with `StaleSegments`, and its build plans another round. |
+| A staged build kept the purged rows in the bucket until it ended, for up to 30 days. | It holds every version since its base, and its segments and log have their values. | It [ends when those versions are due to expire](../erasure.md#what-a-staged-build-holds). |
+| A whole restore across two `replace`s started a compaction. | It kept the latest `twice_kept_end_id`, which is above all restored fragments. | It takes the marks of replacements from its source. |
 
-**Cause.** A purge neither waited for a staged build, nor did that build index the compacted fragments again.
+**Tests.** `test_staged_build_survives_a_purge_of_another_index`, `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict, `purge_and_publication_both_commit_in_any_order`, and the last three of `test_erasure.py`.
 
-**Fix.** The build [indexes them again](../erasure.md#a-staged-build-of-another-index), and its queries wait for that. If it is published while the purge still runs, the later commit of the two still ends in `conflict`.
-
-**Tests.** `test_staged_build_survives_a_purge_of_another_index`, and `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict.
-
-**Left, from an independent test by a model.** Of 96 publications during a purge, 16 ended the purge in `conflict`, and 2 the build. A staged build that survives a purge also retains the purged rows until it ends. And a whole restore across two `replace`s starts a compaction that is not due; its rows are right.
+**Cost.** A build or import that is still staged `--version-retention` after a purge ends in `conflict`. With the default retention and timeout, none is. A purge takes longer by the index that it adopts. The head has the optional field `first_purges`.

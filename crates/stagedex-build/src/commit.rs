@@ -314,7 +314,8 @@ impl PendingCommit<'_> {
 
     /// Seals the jobs and commits them. A compaction is stale if its sources have lost further rows.
     /// The leader then delays the writers for a second or more. Returns false if the change lacks the
-    /// segments of an index that was just committed, or the comparison of an import with new rows.
+    /// segments of an index or of a purge that was just committed, or the comparison of an import with
+    /// new rows.
     async fn send_commit(
         &mut self,
         mut change: Change,
@@ -328,6 +329,7 @@ impl PendingCommit<'_> {
             let request = CommitRequest {
                 adopted_index_names: self.driver.kind.list_adopted_index_names(logged),
                 is_purge: self.driver.kind.must_compact(),
+                planned_purge_version: self.driver.planned_purge_version,
                 replica_count: self.driver.kind.get_replica_count(),
                 summary: encode_commit_summary(&self.driver),
                 requires_segments: self.stale_segments_count < MAX_INDEX_ROUND_COUNT,

@@ -3,7 +3,8 @@
 //! A compaction must replace every segment of its sources. Of builds without a common index, a later
 //! one therefore starts only when no earlier one may compact, and compacts only if none is open. The
 //! commit does not rely on this: it refuses whichever of the two comes second. No build waits for a
-//! staged one, which instead adopts the indexes that are added meanwhile.
+//! staged one, which instead adopts the indexes that are added meanwhile. A purge adopts those of a staged
+//! build that is published meanwhile.
 //!
 //! A rebuild may wait for the capacity of the query tier without a limit. It reads no further fragment
 //! meanwhile, and lets `auto_index` compact those.

@@ -31,6 +31,8 @@ pub(crate) struct Driver<'a> {
     pub kind: &'a dyn BuildKind,
     pub key: BuildKey,
     pub final_files: Arc<FinalFiles>,
+    /// The last purge that [`Self::complete_jobs`] has planned for.
+    pub planned_purge_version: u64,
     base: Arc<Manifest>,
     /// See [`BuildView::resolved`].
     resolved: Option<Arc<Manifest>>,
@@ -104,6 +106,7 @@ impl<'a> Driver<'a> {
             kind,
             key,
             final_files: Arc::default(),
+            planned_purge_version: 0,
             base,
             resolved: None,
             log: Mutex::new(log),
@@ -173,7 +176,9 @@ impl<'a> Driver<'a> {
                 let load = || loader.load_manifest(table, &version);
                 self.resolved = Some(retry_until_available(&self.term.environment, load).await?);
             }
-            let plans = self.kind.plan_round(&self.create_view())?;
+            let view = self.create_view();
+            let plans = self.kind.plan_round(&view)?;
+            self.planned_purge_version = view.latest.erasure.purge_version;
             if !self.start_round(plans).await? {
                 return self.checksums.check_coverage(&self.logged).await;
             }

@@ -183,16 +183,14 @@ impl IndexBuild {
         Ok(plans)
     }
 
-    /// A compaction must replace every index, and a staged build lets later builds add one.
+    /// A compaction or a purge must replace every index. A staged build lets later builds add one, and
+    /// may itself be published during a purge.
     fn plan_adopted_indexes(&self, view: &BuildView<'_>) -> Result<Vec<JobPlan>> {
         let (logged, latest) = (view.logged, &view.latest);
         let is_planned = |name: &str| logged.list_jobs().any(|job| job.plan.spec.name == name);
         let specs = latest.indexes.iter().map(|index| &index.spec);
         let specs = Vec::from_iter(specs.filter(|spec| !is_planned(&spec.name)));
-        if specs.is_empty()
-            || self.request.publish.is_auto()
-            || logged.find_compaction_job().is_none()
-        {
+        if specs.is_empty() || (!self.request.purge && logged.find_compaction_job().is_none()) {
             return Ok(Vec::new());
         }
         plan_after_compaction(

@@ -80,7 +80,12 @@ impl PendingCommit<'_> {
                 .cloned()
                 .unwrap_or(view.latest);
             let change = self.create_change().await?;
-            self.check_conflict(&change)?;
+            let conflict_check = self.check_conflict(&change);
+            let purge_version = self.driver.create_view().latest.erasure.purge_version;
+            if purge_version > self.driver.planned_purge_version {
+                continue;
+            }
+            conflict_check?;
             if staged_change.as_ref() != Some(&change) {
                 if !self.prepare_files(&change, announcer).await? {
                     continue;

@@ -1,8 +1,9 @@
 //! How a leader starts, retries and aborts builds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stagedex_core::{Error, IndexSpec, Result, codec};
+use stagedex_core::{Error, IndexKind, IndexSpec, Result, codec};
 use stagedex_table::{
     Fingerprint, Manifest, OpenRequest, Operation, Outcome, Rejection, StagingUpdate, TableState,
     Transaction, TransactionId, TransactionState,
@@ -64,20 +65,16 @@ pub(crate) async fn submit_build(
     let fleet = term.dispatcher.inspect(Scheduler::summarize_fleet);
     let plans = plan_build(term, table, &request, fleet).await;
     let plans = submission.admit_request(plans).await?;
-    let resolved_indexes = request.indexes.iter().filter_map(|definition| {
-        let plan = plans
-            .iter()
-            .find(|plan| plan.spec.name == definition.name())?;
-        Some(IndexSpec::clone(&plan.spec))
-    });
-    let resolved_indexes = resolved_indexes.collect();
+    let named_plans = (request.indexes.iter())
+        .filter_map(|definition| plans.iter().find(|it| it.spec.name == definition.name()));
+    let named_plans = Vec::from_iter(named_plans);
     let fingerprint = submission.compute_fingerprint(&request);
     let mut status = submission
         .open_build(
             Operation::Build,
             request,
             fingerprint,
-            resolved_indexes,
+            &named_plans,
             None,
             None,
         )
@@ -86,6 +83,18 @@ pub(crate) async fn submit_build(
         status.stages = LoggedBuild::from_entries([LogEntry::Plan(plans)]).summarize_stages();
     }
     Ok(status)
+}
+
+/// Returns [`OpenRequest::text_columns`] for a build of the indexes of `plans`.
+fn list_untyped_text_columns(plans: &[&JobPlan]) -> Vec<String> {
+    let mut names = BTreeSet::new();
+    for plan in plans {
+        if let IndexKind::Text { columns, .. } = &plan.spec.kind {
+            let untyped = plan.schema.columns.iter().filter(|it| it.is_untyped());
+            names.extend(untyped.map(|it| &it.name).filter(|it| columns.contains(it)));
+        }
+    }
+    names.into_iter().cloned().collect()
 }
 
 pub(crate) async fn submit_import(
@@ -123,7 +132,7 @@ pub(crate) async fn submit_import(
             Operation::Import,
             request,
             fingerprint,
-            Vec::new(),
+            &[],
             first_import,
             held_version,
         )
@@ -368,19 +377,22 @@ impl Submission<'_> {
         }
     }
 
-    /// Opens the transaction of a build. The head that shows it starts its driver.
+    /// Opens the transaction of a build. The head that shows it starts its driver. `named_plans` has
+    /// a plan of each index that `request` names.
     async fn open_build(
         &self,
         operation: Operation,
         request: impl StoredRequest,
         fingerprint: Fingerprint,
-        resolved_indexes: Vec<IndexSpec>,
+        named_plans: &[&JobPlan],
         first_import: Option<TransactionId>,
         since_version: Option<u64>,
     ) -> Result<BuildStatus> {
         let description = BuildDescription {
             request,
-            resolved_indexes,
+            resolved_indexes: Vec::from_iter(
+                named_plans.iter().map(|it| IndexSpec::clone(&it.spec)),
+            ),
             submitted_at: self.term.environment.get_unix_time(),
         };
         let request = OpenRequest {
@@ -388,6 +400,7 @@ impl Submission<'_> {
             incarnation: self.retried_build.and_then(Outcome::get_incarnation),
             description: codec::encode_stored(&description),
             is_purge: description.request.is_purge(),
+            text_columns: list_untyped_text_columns(named_plans),
             since_version,
             ..OpenRequest::new(operation, self.idempotency_key)
         };

@@ -106,6 +106,8 @@ pub struct OpenTransaction {
     pub transaction: Transaction,
     /// The schema of the latest version, if the table exists.
     pub schema: Option<Arc<Schema>>,
+    /// The [`OpenRequest::text_columns`] of the table's open builds.
+    pub pending_text_columns: Vec<String>,
     /// The time between the keep-alives of a writer that must not time out.
     pub keep_alive_interval: Duration,
 }

@@ -56,14 +56,18 @@ pub(crate) struct UploadedRows {
     pub omitted_values: Vec<OmittedValues>,
 }
 
-/// Ends the widening of each column of `schema` that has a text index in `manifest`. The index shows
-/// that it is text, even if its first values are dates.
-pub fn fix_text_columns(schema: &mut Schema, manifest: &Manifest) {
-    for index in &manifest.indexes {
-        if let IndexKind::Text { columns, .. } = &index.spec.kind {
-            for column in &mut schema.columns {
-                column.can_widen &= !columns.contains(&column.name);
-            }
+/// Ends the widening of each column of `schema` that has a text index in `manifest`, or is among the
+/// `pending_columns` that get one from an open build. The index shows that it is text, even if its first
+/// values are dates.
+pub fn fix_text_columns(schema: &mut Schema, manifest: &Manifest, pending_columns: &[String]) {
+    let kinds = manifest.indexes.iter().map(|index| &index.spec.kind);
+    let text_kinds = kinds.filter(|kind| matches!(kind, IndexKind::Text { .. }));
+    for name in text_kinds
+        .flat_map(IndexKind::columns)
+        .chain(pending_columns)
+    {
+        for column in &mut schema.columns {
+            column.can_widen &= column.name != *name;
         }
     }
 }
@@ -107,7 +111,8 @@ impl WriteTransaction<'_> {
         }
         if schema.columns.iter().any(Column::is_untyped) {
             let manifest = self.load_base_manifest().await?;
-            fix_text_columns(Arc::make_mut(&mut schema), &manifest);
+            let pending_columns = &self.open.pending_text_columns;
+            fix_text_columns(Arc::make_mut(&mut schema), &manifest, pending_columns);
         }
         let choose = move |input: &Input| input.choose_schema(&schema).map(Arc::new);
         let widened = self.inspect_input(input, choose).await?;

@@ -1,7 +1,9 @@
-"""Deleted rows leave the store despite replacements, racing updates and restores of indexes."""
+"""Deleted rows leave the store despite replacements, racing updates, restores and staged builds."""
 
 import io
 import random
+import threading
+import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -107,3 +109,92 @@ def test_restore_of_indexes_after_a_purge_omits_the_erased_value(testbed, has_ow
 def test_restore_of_indexes_after_an_ordinary_compaction_keeps_their_files(testbed):
     table, paths = rebuild_and_restore_indexes(testbed, has_own_file=False, purge=False)
     assert set(paths) <= set(list_paths(table, "index"))
+
+
+def test_restore_across_two_replaces_starts_no_compaction(testbed):
+    table = testbed.start_cluster().create_table(create_users(range(100)), auto_index=False)
+    version = table.delete("id = 0")["version"]
+    paths = list_paths(table, "data")
+    testbed.write_object("incoming/users.parquet", encode_parquet(create_users(range(1, 100))))
+    for _ in range(2):
+        since_version = table.describe()["version"]
+        table.import_parquet(IMPORT_PREFIX, mode="replace", since_version=since_version).wait()
+    table.restore(version)
+    # A compaction would start after 1 s.
+    time.sleep(4)
+    assert list_paths(table, "data") == paths
+
+
+def stage_email_index(testbed, *coordinator_flags, has_own_file=False, **options):
+    """Return a table whose user 0 is deleted, and a staged index that has that user."""
+    coordinator = testbed.start_coordinator(*coordinator_flags, **options)
+    testbed.start_worker()
+    testbed.start_query_node()
+    first_keys = range(1 if has_own_file else 100)
+    table = coordinator.create_table(create_users(first_keys), ScalarIndex("id"), auto_index=False)
+    # The purge of a table with one file, without deleted rows, compacts nothing.
+    table.add(create_users(range(len(first_keys), 20_000)))
+    job = table.create_index(ScalarIndex("email"), publish="manual")
+    assert job.wait()["state"] == "staged"
+    table.delete("id = 0")
+    return table, job
+
+
+@pytest.mark.parametrize("has_own_file", [False, True])
+@pytest.mark.parametrize("first_build", ["purge", "publication"])
+def test_purge_and_publication_both_commit_when_both_are_sealed(testbed, first_build, has_own_file):
+    table, staged = stage_email_index(testbed, has_own_file=has_own_file, store_proxy=True)
+    has_arrived = {name: threading.Event() for name in ("purge", "publication")}
+    is_released = {name: threading.Event() for name in has_arrived}
+    for event in is_released.values():
+        testbed.stack.callback(event.set)
+
+    def hold_seal(request):
+        name = "publication" if staged.build_id in request.path else "purge"
+        if b"Seal" in request.body:
+            has_arrived[name].set()
+            is_released[name].wait()
+        return request.forward()
+
+    testbed.coordinator.store_proxy.intercept_requests("PUT", "/logs/", hold_seal)
+    purge = table.rebuild_indexes(purge=True)
+    assert has_arrived["purge"].wait(120)
+    # Without a worker, the staged build seals its job for these rows only after its publication.
+    testbed.worker.stop()
+    table.add(create_users(range(20_000, 20_100)))
+    wait_until(lambda: has_unfinished_tasks(staged))
+    testbed.coordinator.send_post(f"builds/{staged.build_id}/publish", {}).require_success()
+    testbed.start_worker()
+    assert has_arrived["publication"].wait(120)
+
+    jobs = {"purge": purge, "publication": staged}
+    for name in sorted(jobs, key=lambda it: it != first_build):
+        is_released[name].set()
+        assert jobs[name].wait()["state"] == "committed"
+    paths = list_paths(table, "index") + list_paths(table, "data")
+    assert [path for path in paths if ERASED_EMAIL.encode() in testbed.read_object(path)] == []
+    assert [it["indexed_row_count"] >= 19_999 for it in table.describe()["indexes"]] == [True] * 2
+    assert table.verify()["ok"]
+
+
+def has_unfinished_tasks(job):
+    return any(it["completed_task_count"] < it["task_count"] for it in job.status()["stages"])
+
+
+@pytest.mark.parametrize("retention", ["0s", "1h"])
+def test_staged_build_holds_purged_rows_only_for_the_retention(testbed, retention):
+    flags = ("--cleanup-interval=250ms", "--pin-ttl=2s", f"--version-retention={retention}")
+    table, staged = stage_email_index(testbed, *flags)
+    old_paths = set(list_paths(table, "data")[:1]) | {
+        path for path in testbed.list_objects("data/tables") if staged.build_id in path
+    }
+    table.rebuild_indexes(purge=True).wait()
+    if retention == "0s":
+        wait_until(lambda: staged.status()["state"] == "conflict", timeout=60)
+        assert "purge" in staged.status()["error"]
+        staged = staged.retry()
+        wait_until(lambda: old_paths.isdisjoint(testbed.list_objects("data/tables")), timeout=60)
+    # This exceeds the delay of an expiry.
+    time.sleep(5)
+    assert staged.wait()["state"] == "staged"
+    assert staged.publish()["state"] == "committed"

@@ -5,7 +5,7 @@ import random
 import pyarrow as pa
 import pytest
 from harness import IMPORT_PREFIX, encode_parquet, wait_for
-from stagedex import ConflictError, ScalarIndex, TextIndex
+from stagedex import BuildError, ConflictError, ScalarIndex, TextIndex
 
 
 def create_rows(keys, title="item"):
@@ -161,3 +161,34 @@ def test_staged_build_survives_a_purge_of_another_index(node):
     assert node.send_query(**query).require_success()["rows"] == staged["rows"]
     assert [it["unindexed_row_count"] for it in table.describe()["indexes"]] == [0, 0]
     assert table.verify()["ok"]
+
+
+@pytest.mark.parametrize("operation", ["add", "upsert"])
+def test_staged_text_index_keeps_a_column_of_nulls_text(node, operation):
+    table = node.create_table([{"id": key, "note": None} for key in range(500)])
+    job = table.create_index(TextIndex("note"), publish="manual")
+    assert job.wait()["state"] == "staged"
+    timestamp = "2024-01-01T10:00:00Z"
+    getattr(table, operation)([{"id": 500, "note": timestamp}])
+    assert job.publish()["state"] == "committed"
+    [hit] = table.search("2024").consistency("strong").select("note").to_list()
+    assert (hit["id"], hit["note"]) == (500, timestamp)
+
+
+def test_import_puts_no_numbers_in_the_column_of_nulls_of_a_staged_text_index(testbed, node):
+    table = node.create_table([{"id": 0, "note": None}])
+    job = table.create_index(TextIndex("note"), publish="manual")
+    assert job.wait()["state"] == "staged"
+    source = upload_source(testbed, "day", pa.table({"id": [1], "note": [7]}))
+    with pytest.raises(BuildError, match="note"):
+        table.import_parquet(source).wait()
+    assert job.publish()["state"] == "committed"
+
+
+def test_column_of_nulls_takes_numbers_after_the_abort_of_its_text_index(node):
+    table = node.create_table([{"id": 0, "note": None}])
+    job = table.create_index(TextIndex("note"), publish="manual")
+    assert job.wait()["state"] == "staged"
+    job.cancel()
+    table.add([{"id": 1, "note": 7}])
+    assert table.search().consistency("strong").where("note > 6").to_list() == [{"id": 1}]

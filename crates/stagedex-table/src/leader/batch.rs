@@ -415,6 +415,7 @@ impl<'a> Batch<'a> {
         OpenTransaction {
             transaction,
             schema: self.latest.as_ref().map(|it| it.manifest.schema.clone()),
+            pending_text_columns: self.head.list_pending_text_columns(),
             keep_alive_interval: self.context.settings.orphan_timeout / 4,
         }
     }

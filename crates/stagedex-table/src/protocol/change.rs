@@ -28,6 +28,8 @@ pub struct OpenRequest {
     pub since_version: Option<u64>,
     /// Sets [`crate::Head::last_purge_number`].
     pub is_purge: bool,
+    /// For a build, the columns of its text indexes that have no type yet. Writers keep them text.
+    pub text_columns: Vec<String>,
 }
 
 impl OpenRequest {
@@ -40,6 +42,7 @@ impl OpenRequest {
             incarnation: None,
             since_version: None,
             is_purge: false,
+            text_columns: Vec::new(),
         }
     }
 }
@@ -271,13 +274,16 @@ pub struct CommitRequest {
     /// Stored in the outcome.
     pub summary: Bytes,
     /// Whether a change that [lacks segments](Change::lacks_segments) gets the response
-    /// [`CommitResponse::StaleSegments`]. Otherwise its rows are committed uncovered.
+    /// [`CommitResponse::StaleSegments`]. Otherwise its rows are committed uncovered. A build gets that
+    /// response too if it has overlapped a purge, or lacks an index that it must adopt.
     pub requires_segments: bool,
     /// The indexes that a purge added to its build after its base version. Each may replace an
     /// index of any age that has the same definition.
     pub adopted_index_names: Vec<String>,
     /// For a build, sets [`crate::ErasureState::purge_version`].
     pub is_purge: bool,
+    /// For a build, the [`crate::ErasureState::purge_version`] for which its jobs are complete.
+    pub planned_purge_version: u64,
     /// Sets [`crate::Manifest::replica_count`].
     pub replica_count: Option<u32>,
     /// For [`Operation::Write`], the writes whose combined effect `change` is.
@@ -296,6 +302,7 @@ impl CommitRequest {
             requires_segments: false,
             adopted_index_names: Vec::new(),
             is_purge: false,
+            planned_purge_version: 0,
             replica_count: None,
             writes: Vec::new(),
             details: Default::default(),

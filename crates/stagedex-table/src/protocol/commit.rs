@@ -100,9 +100,8 @@ impl Head {
             first
         } else if request.requires_segments
             && let Some((latest, manifest)) = self.latest.zip(context.latest)
-            && request
-                .change
-                .lacks_segments(manifest, &self.name, transaction.id)
+            && (request.has_outdated_plan(manifest)
+                || (request.change).lacks_segments(manifest, &self.name, transaction.id))
         {
             return Ok((CommitResponse::StaleSegments { latest }, None));
         } else if let Some(latest) = self.detect_stale_update(&request.change, context) {
@@ -405,6 +404,9 @@ impl Head {
         };
         self.restores
             .extend(RestoreRecord::from_change(change, version));
+        if request.is_purge {
+            self.record_purge(version);
+        }
         self.latest = Some(record);
         self.recent_versions.push(record);
         self.next_serial += 1;

@@ -200,6 +200,7 @@ impl Head {
         let limit = retention_serial
             .max(self.expiry_serial)
             .min(observation.current_serial);
+        self.end_purged_builds(limit);
         let held_bases = self.held_builds.values().map(|held| held.base_serial);
         let mut limit = held_bases.fold(limit, u64::min);
         let mut held_serials: Vec<u64> = self.pins.keys().copied().collect();

@@ -128,6 +128,14 @@ pub struct Head {
     /// that it restored. Their files stay while that is retained.
     #[serde(default)]
     pub discarded_transactions: BTreeMap<TransactionId, u64>,
+    /// For an open build, the first purge that has committed after its base. An older node may drop it,
+    /// and the build then stays staged until its timeout.
+    #[serde(default)]
+    pub first_purges: BTreeMap<TransactionId, VersionId>,
+    /// For an open build, its [`OpenRequest::text_columns`]. An older node may drop it, and a write can
+    /// then give them another type, which fails the build.
+    #[serde(default)]
+    pub pending_text_columns: BTreeMap<TransactionId, Vec<String>>,
 }
 
 impl Head {
@@ -289,6 +297,10 @@ impl Head {
         if request.is_purge {
             self.last_purge_number = transaction.id.number;
         }
+        if !request.text_columns.is_empty() {
+            self.pending_text_columns
+                .insert(transaction.id, request.text_columns.clone());
+        }
         self.next_transaction_number += 1;
         self.transactions
             .insert(transaction.id, transaction.clone());
@@ -351,6 +363,12 @@ impl Head {
             .any(|open| open.operation == operation)
     }
 
+    /// Returns the columns without a type that get a text index from an open build.
+    pub(crate) fn list_pending_text_columns(&self) -> Vec<String> {
+        let names = self.pending_text_columns.values().flatten();
+        names.cloned().collect()
+    }
+
     /// See [`Transaction::rebuilds_stored_rows`].
     pub fn has_open_rebuild(&self) -> bool {
         (self.transactions.values()).any(Transaction::rebuilds_stored_rows)
@@ -409,6 +427,8 @@ impl Head {
     pub(super) fn record_outcome(&mut self, outcome: Outcome) -> Outcome {
         self.transactions.remove(&outcome.transaction.id);
         self.first_unread_ids.remove(&outcome.transaction.id);
+        self.first_purges.remove(&outcome.transaction.id);
+        self.pending_text_columns.remove(&outcome.transaction.id);
         self.hold_staged_files(&outcome.transaction);
         let builds = self.transactions.values();
         let builds = builds.filter(|it| it.operation.is_scheduled());

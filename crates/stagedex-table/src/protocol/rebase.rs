@@ -220,7 +220,7 @@ impl<'a> Rebase<'a> {
             row_version: version.number,
             write_version: version.number,
             restore_version: version.number,
-            erasure: self.next.erasure,
+            erasure: self.next.erasure.apply_restore(source.erasure),
             replica_count: self.next.replica_count,
             ..source.clone()
         }

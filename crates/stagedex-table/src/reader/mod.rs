@@ -156,6 +156,16 @@ impl TableReader {
         Ok(!stored.manifest.indexes.is_empty())
     }
 
+    /// Reads from the store the [`crate::OpenRequest::text_columns`] of the open builds of `table`.
+    pub async fn read_pending_text_columns(&self, table: &str) -> Result<Vec<String>> {
+        let metadata = MetadataStore::new(self.store.clone(), table);
+        Ok(metadata
+            .read_head(None)
+            .await?
+            .head
+            .list_pending_text_columns())
+    }
+
     /// If `table` was dropped, returns a serial number that identifies the drop, and for how much longer
     /// a node without the store may serve the table. That is an upper bound, unless both the store's
     /// clock and this node's are ahead.

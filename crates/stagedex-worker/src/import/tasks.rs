@@ -106,7 +106,7 @@ impl ImportAttempt<'_> {
         let mut inspection = Inspection::default();
         if self.schema.columns.iter().any(Column::is_untyped) {
             let mut schema = self.schema.clone();
-            fix_text_columns(&mut schema, &*self.read_latest_manifest()?);
+            self.fix_text_columns(&mut schema)?;
             inspection.schema = Some(Ok(schema));
         }
         for object in objects {
@@ -152,7 +152,7 @@ impl ImportAttempt<'_> {
         let (mut table_schema, mut schemas) =
             (Schema::clone(&self.lease.assignment.schema), Vec::new());
         if table_schema.columns.iter().any(Column::is_untyped) {
-            fix_text_columns(&mut table_schema, &*self.read_latest_manifest()?);
+            self.fix_text_columns(&mut table_schema)?;
         }
         for (object, part) in parts {
             let schema = self.decode_file(object, Some(part), MIN_BUFFER_BYTES, |input| {
@@ -168,6 +168,18 @@ impl ImportAttempt<'_> {
             }
         }
         Ok(schemas)
+    }
+
+    /// The manifest is read last, so that it has the index of a build that commits between the reads.
+    fn fix_text_columns(&self, schema: &mut Schema) -> Result<()> {
+        let pending_columns = self.files.block_on(async {
+            let tables = TableReader::new(self.files.store.clone());
+            tables
+                .read_pending_text_columns(&self.lease.scope.table)
+                .await
+        })?;
+        fix_text_columns(schema, &*self.read_latest_manifest()?, &pending_columns);
+        Ok(())
     }
 
     fn read_latest_manifest(&self) -> Result<Arc<Manifest>> {

@@ -439,6 +439,41 @@ fn purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows() {
 }
 
 #[test]
+fn purge_and_publication_both_commit_in_any_order() {
+    for (names, has_failover) in [(&INDEXES[..0], false), (&INDEXES, false), (&[], true)] {
+        run_scenario(AUTO_INDEXED, async |cluster| {
+            cluster.tier.lock().load_time = Duration::from_millis(300);
+            let duration = cluster.time_build().await;
+            let build_id = stage_build(cluster, &create_manual_request(&["vector2"])).await;
+            delete_rows(cluster, 0, 100..200).await;
+            let request = BuildRequest {
+                purge: true,
+                ..create_build_request(names)
+            };
+            let purge = cluster.submit_request(TABLE, &request).await.unwrap();
+            let delays = Duration::from_millis(100)..2 * duration;
+            cluster.sleep(cluster.simulation.draw_range(delays)).await;
+            cluster.append_fragment(10).await;
+            let expected = read_latest_rows(cluster).await;
+            cluster.publish_build(TABLE, &build_id).await.unwrap();
+            if has_failover {
+                cluster.wait_for_leader().await.node.kill();
+            }
+            cluster.load_committed_manifest(&purge.build_id).await;
+            cluster.load_committed_manifest(&build_id).await;
+            assert_eq!(read_latest_rows(cluster).await, expected);
+            let manifest = cluster.verify_latest().await;
+            assert!(manifest.find_fragment(0).is_none());
+            assert_eq!(manifest.indexes.len(), INDEXES.len() + 1);
+            for coverage in manifest.indexes.iter().map(|it| it.compute_coverage()) {
+                let count_rows = |id| manifest.find_fragment(id).unwrap().count_live_rows();
+                assert!(coverage.iter().map(count_rows).sum::<u64>() >= 700);
+            }
+        });
+    }
+}
+
+#[test]
 fn staged_import_follows_a_rebuild() {
     run_scenario(AUTO_INDEXED, async |cluster| {
         cluster.time_build().await;
