@@ -296,7 +296,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H127 | A slow cache disk of an only owner refuses queries | Fixed | [1](h127-slow-cache-disk.md) |
 | H128 | A commit waits for late and repeated filter codes | Fixed | [1](h128-filter-codes-after-the-last-task.md) |
 | H130 | The upgrade fails open imports with a decoding error | They fail with their remedy | [1](h130-upgrade-fails-open-imports.md) |
-| H131 | `verify` starts over after an outage | Open | [1](h131-verify-starts-over.md) |
+| H131 | `verify` starts over after an outage | Fixed | [1](h131-verify-starts-over.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -356,8 +356,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Fixed | [1](p107-index-restore-after-a-purge.md) |
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
-| P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
-| P110 | A timestamp fails a staged text index | Open | [1](p110-staged-text-index-of-nulls.md) |
+| P109 | A purge ends a staged build of another index | Fixed | [1](p109-purge-ends-a-staged-build.md) |
+| P110 | A timestamp fails a staged text index | Fixed | [1](p110-staged-text-index-of-nulls.md) |
 | P111 | Files must agree on a very large struct | Open | [1](p111-struct-that-exceeds-the-example.md) |
 | N11 | The start-up probe misses one coordinator's proxy | Fixed | [1](n11-probe-misses-a-proxy.md) |
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
