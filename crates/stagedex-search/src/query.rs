@@ -267,14 +267,18 @@ impl Query {
         for candidates in shards.iter_mut().filter(|it| !it.code_filters.is_empty()) {
             cache_filters(&self.cache, std::mem::take(&mut candidates.code_filters));
         }
-        let hits = self.ranking.merge_candidates(plan, shards)?;
+        let hits = self
+            .ranking
+            .merge_candidates(&self.snapshot, plan, shards)?;
         if hits.is_none()
             && let Some(RepeatedRequest::Copies(lookup)) = &mut self.ranking.repeated_request
             && let Some(position) = plan.source.vector.as_ref().and_then(|it| it.index_position)
         {
             lookup.choose_shards(&self.snapshot, position, &self.cache);
             if lookup.shard_indexes.is_empty() {
-                return self.ranking.merge_candidates(plan, Vec::new());
+                return self
+                    .ranking
+                    .merge_candidates(&self.snapshot, plan, Vec::new());
             }
         }
         Ok(hits)

@@ -14,6 +14,7 @@ use crate::collector::Collected;
 use crate::copy_lookup::CopyLookup;
 use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
 use crate::plan::Plan;
+use crate::snapshot::Snapshot;
 use crate::text_ranking::{TextCandidates, TextRanking};
 
 const RANK_OFFSET: f64 = 60.0;
@@ -80,15 +81,11 @@ impl Ranking {
     /// shows, or `None` if [`Self::repeated_request`] must run first.
     pub fn merge_candidates(
         &mut self,
+        snapshot: &Snapshot,
         plan: &Plan,
         mut shards: Vec<Candidates>,
     ) -> Result<Option<Vec<Hit>>> {
         let mut estimates = std::mem::take(&mut self.kept_estimates);
-        if !estimates.is_empty() {
-            let found =
-                BTreeSet::from_iter(shards.iter().flat_map(|it| &it.hits).map(|it| it.address));
-            self.hits.retain(|hit| !found.contains(&hit.address));
-        }
         if matches!(self.repeated_request, Some(RepeatedRequest::Copies(_))) {
             let known = BTreeSet::from_iter(self.hits.iter().map(|hit| hit.address));
             for candidates in &mut shards {
@@ -108,13 +105,21 @@ impl Ranking {
             .vector_options
             .find_next(&estimates, plan.source.candidate_count)
         {
-            if let Some(repeated) = options.get_repeated_shards() {
-                estimates.retain(|(index, _)| !repeated.contains(index));
-                self.kept_estimates = estimates;
-            }
-            if self.kept_estimates.is_empty() {
-                self.hits.clear();
-            }
+            let is_kept = |index: u32| {
+                let repeated = options.get_repeated_shards();
+                repeated.is_some_and(|it| !it.contains(&index))
+            };
+            estimates.retain(|(index, _)| is_kept(*index));
+            self.kept_estimates = estimates;
+            // A shard's second search may rank by other values, so none of its first results stays.
+            let is_row_kept = |address: RowAddress| {
+                let index = snapshot.find_shard_index(address.fragment_id());
+                index.is_some_and(is_kept)
+            };
+            // The hits beyond the limit depend on which shards shared a task.
+            keep_lowest_hits(&mut self.hits, plan.source.candidate_count);
+            self.hits.retain(|hit| is_row_kept(hit.address));
+            self.hit_codes.retain(|&address, _| is_row_kept(address));
             self.vector_options = options.clone();
             self.repeated_request = Some(RepeatedRequest::Vector(options));
             return Ok(None);

@@ -107,7 +107,7 @@ fn complete_query(
     let mut ranking = Ranking::default();
     let hits = loop {
         let candidates = find_candidates(context, plan, ranking.repeated_request.as_ref())?;
-        if let Some(hits) = ranking.merge_candidates(plan, vec![candidates])? {
+        if let Some(hits) = ranking.merge_candidates(context.snapshot, plan, vec![candidates])? {
             break hits;
         }
     };

@@ -255,3 +255,54 @@ fn lookup_without_a_match_does_not_evaluate_the_filter() {
     let last_round = names.rsplit(|&it| it == "wait_for_shards").next().unwrap();
     assert_eq!(last_round, ["vector_copies", "merge"]);
 }
+
+/// Fails unless each of `hits` follows the rows with the same vector and smaller keys. A key is an index
+/// into `originals`, which has the index of the row's vector.
+fn assert_copies_are_in_key_order(hits: &[(i64, f64)], originals: &[usize]) {
+    for (index, &(key, distance)) in hits.iter().enumerate() {
+        let preceding = &originals[..key as usize];
+        let copy = preceding
+            .iter()
+            .rposition(|&it| it == originals[key as usize]);
+        assert!(
+            copy.is_none_or(|it| hits[..index].contains(&(it as i64, distance))),
+            "key {key} does not follow its copy {copy:?} in {hits:?}"
+        );
+    }
+}
+
+/// Some shards rank such rows by their codes, some by their original vectors, and some scan them.
+#[test]
+fn copies_of_one_hot_rows_tie_in_all_shards() {
+    const ONE_HOT_ROW_COUNT: usize = 90_000;
+    for (dimension, metric) in [(384, Metric::Dot), (128, Metric::L2)] {
+        let mut random = StdRng::seed_from_u64(14);
+        let vectors = Vec::from_iter((0..ONE_HOT_ROW_COUNT / 8).map(|index| {
+            let mut vector = vec![0.0; dimension];
+            vector[index % dimension] = 0.5 + random.random::<f32>();
+            vector
+        }));
+        let draw_index = |_| random.random_range(0..vectors.len());
+        let mut originals = Vec::from_iter((0..ONE_HOT_ROW_COUNT).map(draw_index));
+        // One shard has most hits of a query, and the last one has copies of them.
+        originals[..ONE_HOT_ROW_COUNT * 3 / 4].sort_by_key(|index| index % dimension);
+        let mut table = create_table(dimension);
+        for shard in originals.chunks(ONE_HOT_ROW_COUNT / 3) {
+            let rows = shard.iter().map(|&index| vectors[index].clone());
+            append_vectors(&mut table, &Vec::from_iter(rows));
+        }
+        build_index(&mut table, metric, 3);
+        let mut node = create_node(&table);
+        for limit in [10, 30, 100].into_iter().cycle().take(150) {
+            let noise = draw_vectors(&mut random, 1, dimension).remove(0);
+            let factor = *[0.0, 0.05].choose(&mut random).unwrap();
+            let query = add_scaled(vectors.choose(&mut random).unwrap(), factor, &noise);
+            let request = json!({"vector": query, "limit": limit});
+            node.group_length = 1;
+            let hits = find_hits(&node, &request);
+            assert_copies_are_in_key_order(&hits, &originals);
+            node.group_length = 2;
+            assert_eq!(hits, find_hits(&node, &request));
+        }
+    }
+}

@@ -62,6 +62,8 @@ pub struct Ranking<'a> {
     /// The smallest share of the table's hits for which a search probed.
     pub hit_share: f32,
     rows: Vec<RankedRow>,
+    /// See [`ShardEstimates::replaced_values`].
+    replaced_values: Vec<f64>,
     /// Whether some near-duplicates got exact values. The others then need those too.
     has_near_duplicates: bool,
     /// Reading more original vectors fails, and sets `is_abandoned`.
@@ -86,6 +88,7 @@ impl<'a> Ranking<'a> {
             hit_share: 1.0,
             limit: request.limit.max(CALIBRATED_LIMIT),
             rows: Vec::new(),
+            replaced_values: Vec::new(),
             has_near_duplicates: false,
             max_exact_row_count: u64::MAX,
             is_abandoned: false,
@@ -120,6 +123,8 @@ impl<'a> Ranking<'a> {
             self.has_near_duplicates = true;
             exact_rows.append(&mut rows);
         }
+        let get_value = |row| query.convert_to_value(describe_row(row).1.value);
+        self.record_replaced_values(exact_rows.iter().map(get_value));
         self.rank_exactly(exact_rows.iter().map(|row| describe_row(row).0).collect())?;
         for (row, key) in rows.iter().zip(read_keys(&rows)?) {
             let ((segment_index, address), distance) = describe_row(row);
@@ -158,7 +163,10 @@ impl<'a> Ranking<'a> {
         let may_have_query = !query.is_dot && value > 0.0 && value < deviation;
         let has_near_duplicates = hits.iter().any(|hit| hit.value != value)
             || may_have_query && row_count <= MAX_CHECKED_COPY_COUNT;
-        self.has_near_duplicates |= has_near_duplicates;
+        if has_near_duplicates {
+            self.has_near_duplicates = true;
+            self.record_replaced_values([query.convert_to_value(distance.value)]);
+        }
         Ok(!has_near_duplicates)
     }
 
@@ -261,9 +269,10 @@ impl<'a> Ranking<'a> {
                 && (min_value <= max_exact_value || is_imprecise && min_value <= hit_bound)
         };
         let uncertain = self.rows.extract_if(.., needs_exact_value);
-        let uncertain = uncertain
-            .map(|row| (row.segment_index, row.hit.address))
-            .collect();
+        let (uncertain, values): (_, Vec<_>) = uncertain
+            .map(|row| ((row.segment_index, row.hit.address), row.hit.value))
+            .unzip();
+        self.record_replaced_values(values);
         self.rank_exactly(uncertain)?;
         self.sort_rows();
         // A filter reports a failed test this way.
@@ -273,7 +282,8 @@ impl<'a> Ranking<'a> {
             .iter()
             .take(2 * self.limit)
             .map(RankedRow::get_estimate);
-        let estimates = ShardEstimates::new(estimates.collect(), self.hit_share);
+        let mut estimates = ShardEstimates::new(estimates.collect(), self.hit_share);
+        estimates.replaced_values = std::mem::take(&mut self.replaced_values);
         let hits = self.rows.drain(..).take(self.request.limit);
         Ok(SearchResult {
             hits: hits.map(|row| (row.segment_index, row.hit)).collect(),
@@ -320,6 +330,13 @@ impl<'a> Ranking<'a> {
             self.add_exact_rows(rows[0].0, rows.iter().map(|row| row.1).collect())?;
         }
         Ok(())
+    }
+
+    fn record_replaced_values(&mut self, values: impl IntoIterator<Item = f64>) {
+        self.replaced_values.extend(values);
+        self.replaced_values.sort_by(f64::total_cmp);
+        self.replaced_values.dedup();
+        self.replaced_values.truncate(2 * self.limit);
     }
 
     /// Also removes the repeats of a row that was ranked exactly twice.

@@ -31,6 +31,13 @@ pub struct ValueEstimate {
 }
 
 impl ValueEstimate {
+    fn from_exact_hit(hit: &Hit) -> Self {
+        Self {
+            value: hit.value,
+            deviation: 0.0,
+        }
+    }
+
     /// Returns whether the row has the query's code, as a copy and a near-duplicate both do.
     pub fn may_be_copy(self) -> bool {
         self.value == 0.0 && self.deviation > 0.0
@@ -118,6 +125,8 @@ pub struct ShardEstimates {
     /// The hits from the index, and the rows that closely follow them.
     pub(super) indexed_rows: Vec<ValueEstimate>,
     scanned_rows: Vec<ValueEstimate>,
+    /// The smallest estimates of the rows that got exact values, in ascending order.
+    pub(super) replaced_values: Vec<f64>,
     /// The share of the table's hits for which the shard searched.
     pub(super) hit_share: f32,
 }
@@ -126,18 +135,23 @@ impl ShardEstimates {
     pub(super) fn new(indexed_rows: Vec<ValueEstimate>, hit_share: f32) -> Self {
         Self {
             indexed_rows,
-            scanned_rows: Vec::new(),
             hit_share,
+            ..Self::default()
         }
+    }
+
+    /// Takes the ascending `hits` of a shard that scanned its indexed rows too.
+    pub fn from_full_scan(hits: &[Hit]) -> Self {
+        Self::new(
+            hits.iter().map(ValueEstimate::from_exact_hit).collect(),
+            1.0,
+        )
     }
 
     /// Adds the exact hits among the rows that no segment covers.
     pub fn add_scanned_hits(&mut self, hits: &[Hit]) {
-        let create_row = |hit: &Hit| ValueEstimate {
-            value: hit.value,
-            deviation: 0.0,
-        };
-        self.scanned_rows.extend(hits.iter().map(create_row));
+        self.scanned_rows
+            .extend(hits.iter().map(ValueEstimate::from_exact_hit));
     }
 
     /// Returns whether all the hits that the shard searched for are within `bound`, so that it may have more.
@@ -203,27 +217,27 @@ impl RepeatOptions {
     }
 }
 
-/// Returns whether an exact value within `bound` overlaps an estimate from another shard. If the two
-/// rows are copies, their keys must order them.
+/// Returns whether an estimate within `bound` may be that of a copy of a row with an exact value in another
+/// shard. Their keys must order the two. Copies have equal estimates, whose error can be many deviations for
+/// sparse vectors. A row that never had an estimate is compared by its exact value.
 fn has_mixed_values(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
-    let mut rows = Vec::new();
-    for (index, shard) in shards {
-        let is_near =
-            |row: &&ValueEstimate| row.value - APART_DEVIATION_COUNT * row.deviation <= bound;
-        rows.extend(
-            shard
-                .indexed_rows
-                .iter()
-                .filter(is_near)
-                .map(|&row| (row, *index)),
-        );
-    }
-    rows.sort_by(|a, b| a.0.value.total_cmp(&b.0.value).then(a.1.cmp(&b.1)));
-    rows.windows(2).any(|pair| {
-        let ((first, first_shard), (second, second_shard)) = (pair[0], pair[1]);
-        first_shard != second_shard
-            && (first.deviation == 0.0) != (second.deviation == 0.0)
-            && first.overlaps(second)
+    let is_near = |row: &&ValueEstimate| row.value - APART_DEVIATION_COUNT * row.deviation <= bound;
+    let split_rows = |(_, shard): &(u32, ShardEstimates)| -> (Vec<ValueEstimate>, Vec<_>) {
+        let rows = shard.indexed_rows.iter().filter(is_near);
+        rows.partition(|row| row.deviation == 0.0)
+    };
+    let (exact_rows, estimated_rows): (Vec<_>, Vec<_>) = shards.iter().map(split_rows).unzip();
+    (0..shards.len()).any(|index| {
+        let (exact_rows, replaced_values) = (&exact_rows[index], &shards[index].1.replaced_values);
+        let may_have_exact_copy = |row: &ValueEstimate| {
+            let next = exact_rows.partition_point(|it| it.value < row.value);
+            let mut neighbors = exact_rows[next.saturating_sub(1)..].iter().take(2);
+            let replaced = replaced_values.binary_search_by(|it| it.total_cmp(&row.value));
+            replaced.is_ok() || neighbors.any(|it| it.overlaps(*row))
+        };
+        let others = estimated_rows.iter().enumerate();
+        let mut others = others.filter(|it| it.0 != index).flat_map(|it| it.1);
+        !exact_rows.is_empty() && others.any(may_have_exact_copy)
     })
 }
 
@@ -243,6 +257,23 @@ mod tests {
             assert_eq!(count_shard_hits(limit, 1.0 / shard_count as f32), expected);
         }
         assert!((5100..5200).contains(&count_shard_hits(10_000, 0.5)));
+    }
+
+    #[test]
+    fn exact_value_overlaps_the_estimate_of_another_shard_behind_one_of_its_own() {
+        let create_shard = |rows: &[(f64, f64)]| {
+            let rows = rows.iter();
+            let rows = rows.map(|&(value, deviation)| ValueEstimate { value, deviation });
+            ShardEstimates::new(rows.collect(), 1.0)
+        };
+        for (value, expected) in [(1.002, true), (1.005, false)] {
+            let shards = [
+                (0, create_shard(&[(1.0, 0.0), (1.001, 0.001)])),
+                (1, create_shard(&[(value, 0.001)])),
+            ];
+            let next = RepeatOptions::default().find_next(&shards, 10);
+            assert_eq!(next.is_some(), expected, "value = {value}");
+        }
     }
 
     #[test]

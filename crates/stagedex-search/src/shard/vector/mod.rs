@@ -47,12 +47,14 @@ pub(super) fn search_vectors<'a>(
         let searched_position = plan.index_position.filter(|_| index_result.is_some());
         let mut hits = scan_uncovered_rows(context, shard, plan, searched_position)?;
         keep_lowest_hits(&mut hits, plan.query.limit);
-        if plan.index_position.is_some() {
-            let (index_hits, mut estimates, codes) = index_result.unwrap_or_default();
+        if let Some((index_hits, mut estimates, codes)) = index_result {
             estimates.add_scanned_hits(&hits);
             candidates.estimates.push((shard.shard_index, estimates));
             candidates.hit_codes.extend(codes);
             hits.extend(index_hits);
+        } else if plan.index_position.is_some() {
+            let estimates = ShardEstimates::from_full_scan(&hits);
+            candidates.estimates.push((shard.shard_index, estimates));
         }
         candidates.hits.extend(hits);
         keep_lowest_hits(&mut candidates.hits, plan.query.limit);
