@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::{Error, Metric, Result, RowAddress, record_steps};
 use stagedex_index::Hit;
 use stagedex_text::TextRequest;
-use stagedex_vector::{CodeFilter, HitCode, RepeatOptions, ShardEstimates};
+use stagedex_vector::{CodeFilter, HitCode, RepeatOptions, ShardEstimates, tie_scanned_copies};
 
 use crate::collector::Collected;
 use crate::copy_lookup::CopyLookup;
 use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
-use crate::plan::Plan;
+use crate::plan::{Plan, SourcePlan};
 use crate::snapshot::Snapshot;
 use crate::text_ranking::{TextCandidates, TextRanking};
 
@@ -124,6 +124,13 @@ impl Ranking {
             self.repeated_request = Some(RepeatedRequest::Vector(options));
             return Ok(None);
         }
+        let scanned_count: usize = estimates.iter().map(|it| it.1.scanned_hits.len()).sum();
+        if scanned_count > 0 {
+            record_steps((self.hits.len() + scanned_count) * HIT_STEP_COUNT)?;
+            keep_lowest_hits(&mut self.hits, plan.source.candidate_count);
+            let codes = tie_scanned_copies(&mut self.hits, &estimates, needs_ties(&plan.source));
+            self.hit_codes.extend(codes);
+        }
         if let Some(text) = plan.find_ranked_text().filter(|_| self.text_hits.is_none()) {
             match std::mem::take(&mut self.text).rank_rows(text, plan.source.candidate_count)? {
                 TextRanking::Hits(hits) => self.text_hits = Some(hits),
@@ -215,6 +222,12 @@ impl Ranking {
             .take(plan.fetch.limit)
             .collect())
     }
+}
+
+/// Returns whether a query looks up the copies that its search missed. Fusion and boosts give copies
+/// different scores.
+pub(crate) fn needs_ties(source: &SourcePlan) -> bool {
+    source.text.is_none() && source.boosts.is_empty()
 }
 
 /// Ranking by minus the inner product, instead of its distance, keeps small products apart.

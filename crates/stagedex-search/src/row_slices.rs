@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use stagedex_core::{Fragment, FragmentSlice};
+use stagedex_core::{Fragment, FragmentSlice, RowAddress};
 use stagedex_scalar::{RowSet, create_slices};
+use stagedex_table::Manifest;
 
 /// Reading a single row costs about as much as scanning this many.
 const POINT_READ_ROW_COUNT: u64 = 16;
@@ -28,6 +29,17 @@ pub(crate) fn cover_matches(
                 slices.extend(create_slices(fragment, offsets));
             }
             _ => slices.push(fragment.clone().into()),
+        }
+    }
+    slices
+}
+
+/// Returns the slices of the ascending `addresses`.
+pub(crate) fn cover_addresses(manifest: &Manifest, addresses: &[RowAddress]) -> Vec<FragmentSlice> {
+    let mut slices = Vec::new();
+    for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
+        if let Some(fragment) = manifest.find_fragment(group[0].fragment_id()) {
+            slices.extend(create_slices(fragment, group.iter().map(|it| it.offset())));
         }
     }
     slices

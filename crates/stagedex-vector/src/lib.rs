@@ -49,6 +49,7 @@ pub use search::request::{
     SearchResult, SearchScope, SearchStatistics, SearchedSegment, SegmentRows, VectorQuery,
     check_query,
 };
+pub use search::scanned_hits::{ScannedHit, encode_scanned_hits, tie_scanned_copies};
 pub use search::uncertainty::{RepeatOptions, ShardEstimates};
 pub use search::{compute_route, search_segments, search_unless_scan_is_faster};
 pub use vectors::find_omitted_rows;

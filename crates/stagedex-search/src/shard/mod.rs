@@ -30,7 +30,7 @@ use crate::hit_list::list_sorted_addresses;
 use crate::output::OutputFormat;
 use crate::plan::{Plan, SourcePlan};
 use crate::projection::ProjectedRows;
-use crate::ranking::{Candidates, Ranking, RepeatedRequest};
+use crate::ranking::{Candidates, Ranking, RepeatedRequest, needs_ties};
 use crate::snapshot::Snapshot;
 use crate::task::{Job, Operation, ShardOutput, ShardResult, ShardTask};
 
@@ -141,7 +141,9 @@ fn find_candidates(
         let shards = &select_rows(context, None, &all_rows, &no_rows)?;
         candidates.hits = vector::search_copies(context, shards, &plan.source, lookup)?;
         candidates.code_filters = vector::list_code_filters(context, shards, &plan.source, lookup)?;
-        if candidates.hits.is_empty() || plan.source.filter.is_none() {
+        if candidates.hits.is_empty()
+            || plan.source.filter.is_none() && plan.source.boosts.is_empty()
+        {
             return Ok(candidates);
         }
     }
@@ -161,14 +163,13 @@ fn find_candidates(
         Some(RepeatedRequest::Vector(options)) => (Some(options), None),
         Some(RepeatedRequest::Copies(lookup)) => {
             candidates.hits = vector::search_copies(context, shards, &plan.source, lookup)?;
-            return Ok(candidates);
+            (None, None)
         }
         Some(RepeatedRequest::Text(_)) => (None, None),
         Some(RepeatedRequest::Collect(rows)) => (None, Some(&rows[..])),
     };
     if let Some((vector, options)) = plan.source.vector.as_ref().zip(vector_options) {
-        // Fusion and boosts give copies different scores.
-        let needs_ties = plan.source.text.is_none() && plan.source.boosts.is_empty();
+        let needs_ties = needs_ties(&plan.source);
         candidates = vector::search_vectors(context, shards, vector, options, needs_ties)?;
     }
     if let Some(nearest_rows) = nearest_rows.filter(|_| !plan.collectors.is_empty()) {
@@ -215,7 +216,18 @@ fn rank_rows<'a>(
     match (&source.vector, &source.text, booster) {
         (Some(_), _, Some(booster)) => {
             let mut addresses = candidates.text.list_addresses();
-            addresses.extend(candidates.hits.iter().map(|hit| hit.address));
+            let scanned_hits = candidates
+                .estimates
+                .iter()
+                .flat_map(|it| &it.1.scanned_hits)
+                .map(|it| &it.hit);
+            addresses.extend(
+                candidates
+                    .hits
+                    .iter()
+                    .chain(scanned_hits)
+                    .map(|it| it.address),
+            );
             let factors = booster.compute_factors(&addresses)?;
             candidates.factors = addresses.into_iter().zip(factors).collect();
         }

@@ -117,6 +117,11 @@ impl CopyTable {
     }
 
     fn assert_missed_copies_are_found(&mut self) {
+        assert!(self.check_requests() > 0, "no search missed a copy");
+    }
+
+    /// Returns the number of copies that lookups found.
+    fn check_requests(&mut self) -> u64 {
         let requests: [(_, KeyFilter); 3] = [
             (json!({"limit": 10}), |_| true),
             (json!({"limit": 400}), |_| true),
@@ -125,7 +130,7 @@ impl CopyTable {
             }),
         ];
         let counts = requests.map(|(request, is_match)| self.check_queries(request, is_match).1);
-        assert!(counts.iter().sum::<u64>() > 0, "no search missed a copy");
+        counts.iter().sum()
     }
 }
 
@@ -164,6 +169,63 @@ fn appended_copies_are_found_with_larger_and_with_smaller_keys() {
         table.append_rows(first_id, &Vec::from_iter(0..ORIGINAL_COUNT), 0);
         table.table.index_last_fragment(1);
         table.assert_missed_copies_are_found();
+    }
+}
+
+#[test]
+fn scanned_copies_tie_with_indexed_rows_without_the_store() {
+    for (dimension, metric, shard_count, first_id) in [
+        (64, Metric::L2, 1, 100_000),
+        (64, Metric::Dot, 3, -100_000),
+        (384, Metric::Cosine, 3, 100_000),
+    ] {
+        let mut table = CopyTable::new(dimension);
+        table.append_shards(false);
+        table.build_index(metric, shard_count, LOW_RECALL);
+        table.append_rows(first_id, &Vec::from_iter(0..ORIGINAL_COUNT), 0);
+        // A scan misses no row, so only an indexed row with the smaller key needs a lookup.
+        assert_eq!(table.check_requests() > 0, first_id > 0);
+
+        let node = TestNode::create_warm(&table.table);
+        let list_keys = |mut request: Value| {
+            // The search then misses no copy.
+            request["nprobes"] = 1000.into();
+            Vec::from_iter(find_hits(&node, &request).into_iter().map(|(key, _)| key))
+        };
+        for query in table.clusters.draw_rows(&mut table.random, QUERY_COUNT) {
+            // Equal boosts keep the order, and take the path of a hybrid query.
+            let boosts = json!([{"filter": "category < 7", "weight": 1}]);
+            assert_eq!(
+                list_keys(json!({"vector": query, "limit": 10})),
+                list_keys(json!({"vector": query, "candidate_count": 10, "boosts": boosts}))
+            );
+        }
+    }
+}
+
+#[test]
+fn scanned_near_duplicates_keep_their_distances() {
+    let mut table = CopyTable::new(64);
+    table.append_shards(false);
+    table.build_index(Metric::L2, 3, LOW_RECALL);
+    let offsets = draw_vectors(&mut table.random, 20, 64);
+    let rows = offsets.iter();
+    let rows = Vec::from_iter(rows.map(|it| add_scaled(&table.originals[0], 1e-6, it)));
+    append_vectors(&mut table.table, &rows);
+    let node = create_node(&table.table);
+    let find_scanned_hits = |mut request: Value, is_exhaustive: bool| {
+        request["exhaustive"] = is_exhaustive.into();
+        let hits = find_hits(&node, &request).into_iter();
+        Vec::from_iter(hits.filter(|(key, _)| *key != 0).take(9))
+    };
+    for (row, offset) in rows.iter().zip(&offsets) {
+        for query in [row.clone(), add_scaled(row, 0.1, offset)] {
+            let request = json!({"vector": query});
+            assert_eq!(
+                find_scanned_hits(request.clone(), false),
+                find_scanned_hits(request, true)
+            );
+        }
     }
 }
 

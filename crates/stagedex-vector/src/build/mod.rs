@@ -22,6 +22,7 @@ mod record;
 mod refine_scan;
 mod report;
 mod row_encoder;
+mod row_entries;
 mod sample;
 mod sampled_queries;
 mod section_index;
@@ -41,6 +42,7 @@ use stagedex_index::TaskContext;
 
 use self::plan::Plan;
 pub use self::plan_sizes::{PlanSizes, estimate_query_bytes};
+pub use self::row_entries::EntryEncoder;
 use self::step::{Step, TaskKind, TaskParameters};
 
 pub fn plan_graph(request: &PlanRequest<'_>) -> Result<TaskGraph> {

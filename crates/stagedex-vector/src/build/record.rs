@@ -65,6 +65,11 @@ impl<'a> ShuffledCopy<'a> {
         self.get_word(self.format.factor_index + 1)
     }
 
+    /// Returns the first word of the scan code, and its factors.
+    pub fn get_entry_words(self) -> [u32; 2] {
+        [0, self.format.factor_index].map(|index| self.get_word(index))
+    }
+
     /// Returns the scan code with its factors.
     pub fn get_scan_code(self) -> &'a [u8] {
         &self.content[..self.format.record_bytes - size_of::<u32>()]

@@ -132,6 +132,31 @@ pub fn shuffle_rows(step: Step<'_>) -> Result<TaskOutput> {
     Ok(output)
 }
 
+/// The transform may have shortened a vector with a larger `squared_norm`.
+#[inline]
+pub fn is_encodable(squared_norm: f32) -> bool {
+    squared_norm < (MAX_NORM / 2.0).powi(2)
+}
+
+/// Appends `vectors`, which are in the model's space, in the code space and in the routing space.
+#[inline]
+pub fn append_code_rows(
+    model: &VectorModel,
+    vectors: Matrix<'_>,
+    code_vectors: &mut Vec<f32>,
+    routing_rows: &mut QuantizedRows,
+) {
+    let start = code_vectors.len();
+    match &model.projection {
+        Some(projection) => projection.append_rows(vectors, code_vectors),
+        None => code_vectors.extend_from_slice(vectors.values),
+    }
+    let center = &ZEROS[..model.shape.get_routing_dimension()];
+    for vector in code_vectors[start..].chunks_exact(model.shape.get_code_dimension()) {
+        routing_rows.push_row(model.kernels, &vector[..center.len()], center);
+    }
+}
+
 impl<'a> Shuffler<'a> {
     fn new(step: Step<'a>, model: &'a VectorModel) -> Result<Self> {
         let (plan, shape, mut report) = (step.plan, model.shape, ShuffleReport::default());
@@ -213,8 +238,7 @@ impl<'a> Shuffler<'a> {
             };
             let vector = &self.block.tile[start..];
             let squared_norm = self.model.kernels.compute_dot(vector, vector);
-            // The transform may have shortened such a vector.
-            if squared_norm.min(f32::MAX) >= (MAX_NORM / 2.0).powi(2) {
+            if !is_encodable(squared_norm) {
                 self.block.tile.truncate(start);
                 self.report.rows.unencoded_rows.push(address);
                 self.excluded_rows += address.into();
@@ -244,20 +268,8 @@ impl<'a> Shuffler<'a> {
     /// Converts the block's last rows to the code space, and compares them with the calibration queries.
     fn convert_tile(&mut self) {
         let (model, block) = (self.model, &mut self.block);
-        let (vectors, start) = (
-            Matrix::new(&block.tile, model.shape.dimension),
-            block.vectors.len(),
-        );
-        match &model.projection {
-            Some(projection) => projection.append_rows(vectors, &mut block.vectors),
-            None => block.vectors.extend_from_slice(vectors.values),
-        }
-        let center = &ZEROS[..model.shape.get_routing_dimension()];
-        for vector in block.vectors[start..].chunks_exact(model.shape.get_code_dimension()) {
-            block
-                .routing_rows
-                .push_row(model.kernels, &vector[..center.len()], center);
-        }
+        let vectors = Matrix::new(&block.tile, model.shape.dimension);
+        append_code_rows(model, vectors, &mut block.vectors, &mut block.routing_rows);
         if let Some(search) = self
             .neighbor_search
             .as_mut()

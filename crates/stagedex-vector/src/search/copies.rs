@@ -40,13 +40,13 @@ type RowTiles<'a, 'b> = &'a mut dyn Iterator<Item = RowTile<'b>>;
 /// What a hit and its copies have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HitCode {
-    model_key: u128,
-    partition: u32,
-    words: EntryWords,
+    pub(super) model_key: u128,
+    pub(super) partition: u32,
+    pub(super) words: EntryWords,
     /// Whether the build of the model found that none of its rows is a copy of the hit.
-    is_unique_in_build: bool,
-    /// Whether the hit's value is from its original vector.
-    is_exact: bool,
+    pub(super) is_unique_in_build: bool,
+    /// The value that the 8-bit code of a copy gives, or `None` if its original vector must give the hit's.
+    pub(super) estimate: Option<f64>,
 }
 
 impl HitCode {
@@ -116,7 +116,7 @@ pub fn list_hit_codes(
             .filter(|((it, hit), _)| {
                 *it == index && (marked_row_count != Some(0) || follows_unmarked_row(hit))
             })
-            .map(|((_, hit), estimate)| (hit, estimate.deviation == 0.0));
+            .map(|((_, hit), estimate)| (hit, (estimate.deviation != 0.0).then_some(hit.value)));
         if searched.metadata.is_legacy() || hits.clone().next().is_none() {
             continue;
         }
@@ -124,25 +124,25 @@ pub fn list_hit_codes(
             continue;
         };
         let (directory, mut rows) = (&segment.directory, BTreeMap::new());
-        for (hit, is_exact) in hits {
+        for (hit, estimate) in hits {
             let row = directory.addresses.find_row(hit.address);
             // A row that is too long for a code has no record.
             if let Some(row) = row.filter(|&row| directory.rows.find_record(row).is_some()) {
                 let is_unique = marked_row_count.is_some() && !directory.marked_rows.contains(row);
                 if !is_unique || follows_unmarked_row(hit) {
-                    rows.insert(row, (hit.address, is_unique, is_exact));
+                    rows.insert(row, (hit.address, is_unique, estimate));
                 }
             }
         }
         let entries = find_entries(segment, &Vec::from_iter(rows.keys().copied()))?;
         for (hit, (partition, words)) in rows.into_values().zip(entries) {
-            let (address, is_unique_in_build, is_exact) = hit;
+            let (address, is_unique_in_build, estimate) = hit;
             let code = HitCode {
                 model_key: get_model_key(segment),
                 partition,
                 words,
                 is_unique_in_build,
-                is_exact,
+                estimate,
             };
             codes.push((searched.rows.get_table_address(address), code));
         }
@@ -284,21 +284,20 @@ impl<'a, F: FnOnce() -> PreparedQuery<'a>> CopyLookup<'a, '_, F> {
         };
         let max_hit_key = hits.iter().map(|(hit, _)| &hit.key).max();
         rows.retain(|row| Some(&row.key) <= max_hit_key);
-        let mut ranked_rows = Vec::new();
-        if !rows.is_empty() && hits.iter().any(|(_, code)| code.is_exact) {
-            ranked_rows = self.compute_exact_values(&rows)?;
-        }
-        if !rows.is_empty() && hits.iter().any(|(_, code)| !code.is_exact) {
-            ranked_rows.extend(self.estimate_values(rows)?);
-        }
         // Near-duplicates can have equal entries, and different values.
-        let last_hits = HashMap::from_iter(hits.iter().map(|(hit, _)| (hit.value.to_bits(), hit)));
-        for mut row in ranked_rows {
-            row.address = self.segment.rows.get_table_address(row.address);
-            let last_hit = last_hits.get(&row.value.to_bits());
-            if last_hit.is_some_and(|hit| row.break_tie(hit).is_lt()) {
-                self.copies.push(row);
-            }
+        let (mut exact_hits, mut estimated_hits) = (HashMap::default(), HashMap::default());
+        for (hit, code) in hits {
+            match code.estimate {
+                Some(estimate) => estimated_hits.insert(estimate.to_bits(), hit),
+                None => exact_hits.insert(hit.value.to_bits(), hit),
+            };
+        }
+        if !rows.is_empty() && !exact_hits.is_empty() {
+            let added = self.add_ties(self.compute_exact_values(&rows)?, &exact_hits);
+            rows.retain(|row| !added.contains(&row.address));
+        }
+        if !rows.is_empty() && !estimated_hits.is_empty() {
+            self.add_ties(self.estimate_values(rows)?, &estimated_hits);
         }
         let mut is_full = false;
         if self.copies.len() >= self.query.limit {
@@ -309,6 +308,24 @@ impl<'a, F: FnOnce() -> PreparedQuery<'a>> CopyLookup<'a, '_, F> {
             is_full = self.copies.last().is_none_or(precedes_later_rows);
         }
         Ok(!is_full && Some(&max_row_key) <= max_hit_key)
+    }
+
+    /// Adds each of `rows` that precedes the hit which `last_hits` has for the bits of its value, with the
+    /// value of that hit. Returns their addresses in the segment.
+    fn add_ties(&mut self, rows: Vec<Hit>, last_hits: &HashMap<u64, &Hit>) -> HashSet<RowAddress> {
+        let mut added = HashSet::default();
+        for mut row in rows {
+            let address = row.address;
+            row.address = self.segment.rows.get_table_address(address);
+            if let Some(hit) = last_hits.get(&row.value.to_bits())
+                && row.break_tie(hit).is_lt()
+            {
+                row.value = hit.value;
+                self.copies.push(row);
+                added.insert(address);
+            }
+        }
+        added
     }
 
     /// Returns those of `rows` that are selected, and are not hits.

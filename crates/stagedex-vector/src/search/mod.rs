@@ -29,6 +29,7 @@ mod rescore;
 pub mod round_trips;
 mod rounds;
 mod scan;
+pub mod scanned_hits;
 mod search_width;
 mod selected_count;
 mod selected_rows;

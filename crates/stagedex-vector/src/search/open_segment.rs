@@ -70,13 +70,7 @@ impl<'a> OpenSegment<'a> {
         else {
             return Ok(None);
         };
-        let model_file = &segment.files[MODEL_FILE_INDEX];
-        let model = context.get_typed_object(get_file_key(model_file), |files| {
-            VectorModel::load(model_file, files)
-        })?;
-        if !is_model_of(&model, metadata) {
-            return Err(create_file_error(model_file));
-        }
+        let model = load_model(segment, metadata, context)?;
         let directory = context.get_typed_object(get_file_key(directory_file), |files| {
             Directory::load(directory_file, files)
         })?;
@@ -253,6 +247,22 @@ impl<'a> OpenSegment<'a> {
             prefilter,
         }))
     }
+}
+
+/// `segment` must have vectors.
+pub fn load_model(
+    segment: &Segment,
+    metadata: &SegmentMetadata,
+    context: &dyn SearchContext,
+) -> Result<Arc<VectorModel>> {
+    let model_file = &segment.files[MODEL_FILE_INDEX];
+    let model = context.get_typed_object(get_file_key(model_file), |files| {
+        VectorModel::load(model_file, files)
+    })?;
+    if !is_model_of(&model, metadata) {
+        return Err(create_file_error(model_file));
+    }
+    Ok(model)
 }
 
 /// Collects the contents of ranges. Those of files that are not loaded are read together at the end.

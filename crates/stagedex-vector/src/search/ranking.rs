@@ -10,13 +10,11 @@ use super::exact::ExactSearch;
 use super::query_vector::{Estimate, MAX_PRECISE_DISTANCE, QueryVector};
 use super::request::{SearchResult, SearchScope, SearchStatistics, VectorQuery};
 use super::uncertainty::{
-    CROWDING_DEVIATION_COUNT, MAX_RELATIVE_DEVIATION, ShardEstimates, ValueEstimate,
-    compute_hit_bound, count_shard_hits, is_order_uncertain,
+    CROWDING_DEVIATION_COUNT, MAX_RELATIVE_DEVIATION, MIN_DOT_DEVIATION, ShardEstimates,
+    ValueEstimate, compute_hit_bound, count_shard_hits, is_order_uncertain,
 };
 use crate::calibration::CALIBRATED_LIMIT;
 
-/// `1 - dot` may round estimates with a smaller deviation to one distance, which then looks like a tie.
-const MIN_DOT_DEVIATION: f64 = 1e-12;
 /// Bounds the reads that check a uniform list whose first rows are equal.
 const MAX_CHECKED_COPY_COUNT: u32 = 4096;
 /// Bounds the keys that one scan adds: this many for each hit, and `MAX_EXTRA_KEY_COUNT` more.
@@ -254,16 +252,10 @@ impl<'a> Ranking<'a> {
             Some(bound) => bound.min(hit_bound),
             None => f64::NEG_INFINITY,
         };
-        // Either the product or `1 - dot` can be arbitrarily near zero.
-        let get_magnitude = |value: f64| value.abs().max((1.0 + value).abs());
         let needs_exact_value = |row: &mut RankedRow| {
             let (value, deviation, estimate) = (row.hit.value, row.deviation, row.get_estimate());
-            let is_imprecise = match self.metric {
-                Metric::Dot => {
-                    estimate.is_imprecise(get_magnitude(value)) || deviation < MIN_DOT_DEVIATION
-                }
-                _ => estimate.is_imprecise(value) && !estimate.may_be_copy(),
-            };
+            let is_imprecise = !estimate.is_precise(self.metric)
+                && (self.metric == Metric::Dot || !estimate.may_be_copy());
             let min_value = value - f64::from(CROWDING_DEVIATION_COUNT) * deviation;
             !row.is_exact
                 && (min_value <= max_exact_value || is_imprecise && min_value <= hit_bound)

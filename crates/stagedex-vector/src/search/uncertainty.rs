@@ -1,8 +1,10 @@
 //! Decides whether estimated distances determine the hits, in one shard and in the merge of all.
 
 use serde::{Deserialize, Serialize};
+use stagedex_core::Metric;
 use stagedex_index::Hit;
 
+use super::scanned_hits::{ScannedHit, has_ambiguous_copy};
 use crate::calibration::CALIBRATED_LIMIT;
 
 /// Rows within this many standard deviations of the last hit count as crowding it. They are more than
@@ -11,6 +13,8 @@ pub const CROWDING_DEVIATION_COUNT: f32 = 12.0;
 
 /// The standard deviation of a value, relative to its magnitude, up to which it counts as precise.
 pub const MAX_RELATIVE_DEVIATION: f64 = 0.01;
+/// `1 - dot` may round estimates with a smaller deviation to one distance, which then looks like a tie.
+pub const MIN_DOT_DEVIATION: f64 = 1e-12;
 /// The codes may be expected to misrank this many rows, as they do if five rows tie,
 const MAX_MISRANKED_COUNT: f64 = 1.25;
 /// or this many if at least `MIN_DENSE_ROW_COUNT` rows crowd the last hit, so that it is not chance,
@@ -45,6 +49,16 @@ impl ValueEstimate {
 
     pub fn is_imprecise(self, magnitude: f64) -> bool {
         self.deviation > MAX_RELATIVE_DEVIATION * magnitude
+    }
+
+    /// Returns whether a response may show the value.
+    pub fn is_precise(self, metric: Metric) -> bool {
+        if metric != Metric::Dot {
+            return !self.is_imprecise(self.value);
+        }
+        // Either the product or `1 - dot` can be arbitrarily near zero.
+        let magnitude = self.value.abs().max((1.0 + self.value).abs());
+        !self.is_imprecise(magnitude) && self.deviation >= MIN_DOT_DEVIATION
     }
 
     fn overlaps(self, other: Self) -> bool {
@@ -125,6 +139,8 @@ pub struct ShardEstimates {
     /// The hits from the index, and the rows that closely follow them.
     pub(super) indexed_rows: Vec<ValueEstimate>,
     scanned_rows: Vec<ValueEstimate>,
+    /// The scanned rows that may be hits, or copies of hits.
+    pub scanned_hits: Vec<ScannedHit>,
     /// The smallest estimates of the rows that got exact values, in ascending order.
     pub(super) replaced_values: Vec<f64>,
     /// The share of the table's hits for which the shard searched.
@@ -152,6 +168,20 @@ impl ShardEstimates {
     pub fn add_scanned_hits(&mut self, hits: &[Hit]) {
         self.scanned_rows
             .extend(hits.iter().map(ValueEstimate::from_exact_hit));
+    }
+
+    /// Returns the value up to which a scanned row, or its indexed copy, may be among the table's first
+    /// `limit` rows. A shard with more hits than it searched for is searched again.
+    pub fn compute_scan_bound(&self, limit: usize) -> f64 {
+        let hit_count = count_shard_hits(limit.max(CALIBRATED_LIMIT), self.hit_share);
+        match self.indexed_rows.len() < hit_count {
+            true => f64::INFINITY,
+            false => compute_hit_bound(&self.indexed_rows, hit_count),
+        }
+    }
+
+    pub(super) fn has_exact_indexed_rows(&self) -> bool {
+        self.indexed_rows.iter().any(|row| row.deviation == 0.0)
     }
 
     /// Returns whether all the hits that the shard searched for are within `bound`, so that it may have more.
@@ -213,7 +243,10 @@ impl RepeatOptions {
         }
         let bound = compute_hit_bound(&rows, limit);
         next.exact_ranking_bound = Some(bound);
-        (is_order_uncertain(&rows, limit) || has_mixed_values(shards, bound)).then_some(next)
+        let is_uncertain = is_order_uncertain(&rows, limit)
+            || has_mixed_values(shards, bound)
+            || has_ambiguous_copy(shards, bound);
+        is_uncertain.then_some(next)
     }
 }
 

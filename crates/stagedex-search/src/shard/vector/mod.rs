@@ -7,9 +7,9 @@ use std::sync::Arc;
 use stagedex_core::{FragmentSlice, Result, RowAddress};
 use stagedex_index::{Hit, RowFilter, RowSource, scan_in_parallel};
 use stagedex_vector::{
-    CodeFilter, ExactSearch, HitCode, RepeatOptions, SearchScope, SearchedSegment, ShardEstimates,
-    estimate_exact_nanoseconds, find_copies, get_code_filter, list_hit_codes,
-    search_unless_scan_is_faster,
+    CodeFilter, ExactSearch, HitCode, RepeatOptions, ScannedHit, SearchScope, SearchedSegment,
+    ShardEstimates, encode_scanned_hits, estimate_exact_nanoseconds, find_copies, get_code_filter,
+    list_hit_codes, search_unless_scan_is_faster,
 };
 
 use self::zero_vector::list_zero_product_hits;
@@ -17,12 +17,15 @@ use super::segment_filter::SegmentFilter;
 use super::selection::ShardSelection;
 use super::task_context::{StepCounts, TaskContext};
 use crate::copy_lookup::CopyLookup;
-use crate::hit_list::keep_lowest_hits;
+use crate::hit_list::{keep_lowest_hits, list_sorted_addresses};
 use crate::plan::{SourcePlan, VectorPlan};
 use crate::ranking::Candidates;
-use crate::row_slices::cover_matches;
+use crate::row_slices::{cover_addresses, cover_matches};
 
-/// With `needs_ties`, the result has the codes of the hits that may have copies.
+/// A scan keeps this many rows beyond the limit. The estimate of an indexed copy of one may be within it.
+const EXTRA_SCANNED_HIT_COUNT: usize = 10;
+
+/// With `needs_ties`, the result has the codes of the indexed hits that may have copies.
 pub(super) fn search_vectors<'a>(
     context: &'a TaskContext<'a>,
     shards: &'a [ShardSelection<'a>],
@@ -45,16 +48,29 @@ pub(super) fn search_vectors<'a>(
         let search = |position| search_index(context, shard, plan, position, options, needs_ties);
         let index_result = plan.index_position.map(search).transpose()?.flatten();
         let searched_position = plan.index_position.filter(|_| index_result.is_some());
-        let mut hits = scan_uncovered_rows(context, shard, plan, searched_position)?;
-        keep_lowest_hits(&mut hits, plan.query.limit);
-        if let Some((index_hits, mut estimates, codes)) = index_result {
-            estimates.add_scanned_hits(&hits);
+        let limit = plan.query.limit;
+        let scanned_count = limit + plan.index_position.map_or(0, |_| EXTRA_SCANNED_HIT_COUNT);
+        let mut hits = scan_uncovered_rows(context, shard, plan, searched_position, scanned_count)?;
+        keep_lowest_hits(&mut hits, scanned_count);
+        if let Some(position) = plan.index_position {
+            let first_hits = &hits[..limit.min(hits.len())];
+            let (index_hits, mut estimates, codes) = match index_result {
+                Some((index_hits, mut estimates, codes)) => {
+                    estimates.add_scanned_hits(first_hits);
+                    (index_hits, estimates, codes)
+                }
+                None => (
+                    Vec::new(),
+                    ShardEstimates::from_full_scan(first_hits),
+                    Vec::new(),
+                ),
+            };
+            let bound = estimates.compute_scan_bound(limit);
+            let near_hits = &hits[..hits.partition_point(|hit| hit.value <= bound)];
+            estimates.scanned_hits = encode_hits(context, shard, plan, position, near_hits)?;
             candidates.estimates.push((shard.shard_index, estimates));
             candidates.hit_codes.extend(codes);
             hits.extend(index_hits);
-        } else if plan.index_position.is_some() {
-            let estimates = ShardEstimates::from_full_scan(&hits);
-            candidates.estimates.push((shard.shard_index, estimates));
         }
         candidates.hits.extend(hits);
         keep_lowest_hits(&mut candidates.hits, plan.query.limit);
@@ -183,12 +199,51 @@ fn search_index<'a>(
     Ok((!result.is_abandoned).then(|| (hits.collect(), result.estimates, codes)))
 }
 
+/// Encodes the scanned `hits` with the model of the largest segment of `shard`, if that has format 3.
+fn encode_hits(
+    context: &TaskContext<'_>,
+    shard: &ShardSelection<'_>,
+    plan: &VectorPlan,
+    index_position: usize,
+    hits: &[Hit],
+) -> Result<Vec<ScannedHit>> {
+    if hits.is_empty() {
+        return Ok(Vec::new());
+    }
+    let segments = shard.view.indexes[index_position].segments.iter();
+    let segments = segments.map(|view| Ok((&*view.segment, view.get_vector_metadata()?)));
+    let segments = segments.collect::<Result<Vec<_>>>()?.into_iter();
+    let largest = segments.max_by_key(|(_, metadata)| metadata.row_count);
+    let Some((segment, metadata)) = largest.filter(|(_, it)| it.row_count > 0 && !it.is_legacy())
+    else {
+        return Ok(Vec::new());
+    };
+    let step = context.start_step();
+    let slices = cover_addresses(context.snapshot.manifest(), &list_sorted_addresses(hits));
+    let scanned_hits = encode_scanned_hits(
+        &plan.query,
+        hits,
+        (segment, &metadata),
+        &context.cache,
+        |visit| {
+            context
+                .scanned_rows
+                .scan_rows(&slices, &[&plan.column], visit)
+        },
+    )?;
+    context.finish_step(step, "vector_encode", || {
+        StepCounts::from_rows(scanned_hits.len())
+    });
+    Ok(scanned_hits)
+}
+
 /// Scans all rows of `shard` if `index_position` is `None`.
 fn scan_uncovered_rows(
     context: &TaskContext<'_>,
     shard: &ShardSelection<'_>,
     plan: &VectorPlan,
     index_position: Option<usize>,
+    hit_count: usize,
 ) -> Result<Vec<Hit>> {
     let fragments = shard.view.list_uncovered_fragments(index_position);
     if fragments.is_empty() {
@@ -209,7 +264,7 @@ fn scan_uncovered_rows(
     let slices = cover_matches(&fragments, matches);
     let columns = [plan.column.as_str(), &context.snapshot.schema().key];
     let scan_chunk = |slices: &[FragmentSlice]| {
-        let mut search = ExactSearch::new(&query.vector, plan.metric, query.limit)?;
+        let mut search = ExactSearch::new(&query.vector, plan.metric, hit_count)?;
         context
             .scanned_rows
             .scan_rows(slices, &columns, &mut |batch| {

@@ -2,11 +2,12 @@
 
 use stagedex_core::{Metric, Result};
 use stagedex_index::{AllRows, Hit, RowSource};
-use stagedex_scalar::create_slices;
 use stagedex_vector::ExactSearch;
 
 use super::scan_uncovered_rows;
+use crate::hit_list::list_sorted_addresses;
 use crate::plan::VectorPlan;
+use crate::row_slices::cover_addresses;
 use crate::shard::key_order::list_smallest_keys;
 use crate::shard::selection::ShardSelection;
 use crate::shard::task_context::TaskContext;
@@ -30,14 +31,7 @@ pub(super) fn list_zero_product_hits(
     let max_key_count = query.limit + MAX_EXTRA_KEY_COUNT;
     loop {
         let rows = list_smallest_keys(context, std::slice::from_ref(shard), key_count)?;
-        let (mut addresses, mut slices) =
-            (Vec::from_iter(rows.iter().map(|it| it.address)), Vec::new());
-        addresses.sort_unstable();
-        for group in addresses.chunk_by(|a, b| a.fragment_id() == b.fragment_id()) {
-            if let Some(fragment) = manifest.find_fragment(group[0].fragment_id()) {
-                slices.extend(create_slices(fragment, group.iter().map(|it| it.offset())));
-            }
-        }
+        let slices = cover_addresses(manifest, &list_sorted_addresses(&rows));
         let mut search = ExactSearch::new(&query.vector, plan.metric, query.limit)?;
         let columns = [plan.column.as_str(), &manifest.schema.key];
         context
@@ -50,7 +44,7 @@ pub(super) fn list_zero_product_hits(
             return Ok(Some(hits));
         }
         if key_count == max_key_count {
-            return scan_uncovered_rows(context, shard, plan, None).map(Some);
+            return scan_uncovered_rows(context, shard, plan, None, query.limit).map(Some);
         }
         key_count = max_key_count.min(key_count * KEY_COUNT_GROWTH);
     }
