@@ -72,10 +72,37 @@ first version's figures are the review's.
 segments, whose filters are too large to replicate, so ten times the written share of the queries take the round. A task of the leader
 that compares later segments with the build's hashes would end that.
 
-## Not done: scanned rows
+## Scanned rows
 
-A row that no segment covers gets its exact distance, and its indexed copy an estimate, so the two do not tie. The scan would have to
-encode its hits with the index's model, and the copy would need its original vector.
+A row that no segment covers gets its exact distance, and its indexed copy an estimate, so the two did not tie.
+
+| Option | Why not |
+| --- | --- |
+| Rank by the original vectors if a scanned row is within the error of an indexed one | It was [undone](bugs/a4-near-duplicates.md#a-fix-that-was-undone), since it reads the store for unrelated rows. |
+| Give every scanned row its estimate | It loses precision, most of all for rows that the model does not describe. |
+| **Encode the near scanned rows, and give indexed rows with the same estimate their exact value** | |
+
+The encoder is the build's, so a scanned hit also gets the code by which the last round finds a copy that the search missed. Three details came from tests:
+
+- Scanned rows with one estimate and different distances are near-duplicates. If an indexed row has that estimate too, the original vectors rank the hits. That is the only new read of indexed vectors in a search; a lookup also reads those of its matches if the estimate is imprecise, or if the search was exact.
+- A scan keeps ten rows beyond the limit. At a limit of 1, the copy of the best estimate was otherwise lost.
+- Looking up every scanned hit gave hybrid queries a second round. They now look up only those whose copy a search has found, so they differ from vector queries only by missed copies, as before.
+
+Of 160 generated tables with up to half of their rows unindexed, and 150 queries each, none had a copy out of order.
+
+A staged index of 40,000 rows of 768 dimensions in 2 shards, with 300 unindexed rows, in one run of a development build on shared cores:
+
+| Mean of a query | Limit 10 | Limit 1,000 |
+| --- | --- | --- |
+| Search and scan, ms | 1.14 | 7.08 |
+| Encoding, ms; rows | 0.009; 0.045 | 0.34; 7.1 |
+| Lookup in the shards, ms | 0.001 | 0.05 |
+| Store reads of a loaded node, before and after | 0; 0 | 0; 0 |
+| Those of a node without a cache | 42; 42 | 51; 59 |
+
+Without unindexed rows, the searches read the same bytes as before. A query's cost estimate omits the encoding, which takes 0.05 ms for each near scanned row.
+
+**Left.** A shard needs a segment of format 3 to encode with. A hit can still lack its scanned copy if over ten scanned rows lie between the estimate and the distance.
 
 ## Not done: near-duplicates
 
@@ -86,3 +113,11 @@ copy among its hits would then read the store, unless the nodes have room for th
 A hash of the original vector would tell them apart, and would also spare exact copies the reads of
 [H31](bugs/h31-exact-ranking-in-an-outage.md). It must be in the record and in the refine file, since a rebuild with a projection
 reads no vector. That changes both formats, and tables of near-duplicates would still read the store more often.
+
+For 0.6.0 the hash was designed but not built:
+
+- Nodes of 0.5.0 derive the length of both kinds of record from the dimension, so the hash cannot go into them without a new storage format. It would be a third derived file of each fragment, which writers, imports, compaction and builds write, and which nodes load, verify and clean up. The file of each small write is one more object.
+- Existing fragments would get it only from a rebuild that reads all vectors again, and until then both rules would have to coexist.
+- It does not close the three bugs. Near-ties by chance and the small products of [H46](bugs/h46-small-products-in-an-outage.md) need the vectors with any hash. Near-duplicates would newly need them, so queries that now succeed in an outage, with distances that are right within 1%, would fail.
+
+No stored value can replace it. Without a projection, a record has only the code and 14 bits of its step's mantissa.

@@ -14,4 +14,6 @@ Found by an independent test by a model.
 
 **Cost.** Only for shards with several calibrations, or several segments under `dot`; not measured.
 
-**Fixed** for the indexed rows of format 3 by [marks and a lookup round](../vector-copies.md). The tests are `test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key`, and those of `vector_copies.rs`. With the index of format 3 the first passed without the fix, so it now uses `nprobes`. `test_scanned_copy_follows_the_indexed_row_with_the_smaller_key` is expected to fail.
+**Fixed** for the indexed rows of format 3 by [marks and a lookup round](../vector-copies.md). The tests are `test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key`, and those of `vector_copies.rs`. With the index of format 3 the first passed without the fix, so it now uses `nprobes`.
+
+**Unindexed copies** had an exact distance, and the indexed row an estimate, so either could come first. A shard now [encodes its near scanned rows](../vector-copies.md#scanned-rows), which has the cost. The tests are `test_scanned_copy_follows_the_indexed_row_with_the_smaller_key`, `scanned_copies_tie_with_indexed_rows_without_the_store` and `scanned_near_duplicates_keep_their_distances`.

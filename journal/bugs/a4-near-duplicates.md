@@ -29,4 +29,21 @@ Commits 80b107cb and 0915b98d ranked all hits by the original vectors if two had
 
 The first is easy to fix. The third is not, and it applies to any table whose vectors exceed the caches, where exact copies are far more common than near-duplicates. So both changes were undone. A further attempt should store [a hash of each vector](../vector-copies.md#not-done-near-duplicates), so that exact copies need no read. It must also treat hybrid queries like vector queries: exempting them failed the comparisons with brute force.
 
-**Also open, and in the code before those commits.** With three shards and one-hot rows, 5 of 150 queries returned a hit without its exact copy with a smaller key; with one shard, none did. The tester inferred that the first hits of a repeated shard stay in the ranking, but leave its estimates.
+## Copies in several shards
+
+Found by the same test. With three shards and one-hot rows, 5 of 150 queries returned a hit without its exact copy with a smaller key; with one shard, none did.
+
+**Cause.** One shard ranked a row by its original vector and another its copy by the code, and the merge did not notice:
+
+- The first hits of a repeated shard stayed in the ranking, but left the estimates that the merge tests.
+- A shard that gave up its search and scanned all rows counted as unindexed, so the test skipped it. Its hits also had no code by which to look up a missed copy.
+- The test compared only adjacent rows, and skipped a pair of one shard.
+- It required the two values to be within four deviations. The rounding errors of a one-hot row are not independent, so they can be farther apart.
+
+**Fix.** A repeated shard's first results are dropped. A shard returns the estimates that it replaced with exact values, and the merge compares every estimate of the other shards with those, and with all exact values. Copies have equal estimates, whatever their error. A scanned shard's hits are [encoded](../vector-copies.md#scanned-rows).
+
+A generator of one-hot and sparse tables, with 1 to 8 shards and 150 queries each, had wrong queries in 3 of 60 tables before. With only the first three causes fixed, 6 of 240 had some, and with all of them none.
+
+**Test.** `copies_of_one_hot_rows_tie_in_all_shards`, `exact_value_overlaps_the_estimate_of_another_shard_behind_one_of_its_own`.
+
+**Cost.** Eight bytes in a shard's response for each exactly ranked row, up to twice the limit. A query that one shard ranked exactly is more often repeated in all. Other queries are unchanged.

@@ -20,18 +20,3 @@ def test_rows_with_equal_codes_are_ordered_by_distance(node):
         keys = list_hits(table, query, 10)
         distances = ((vectors[keys].astype("f8") - query) ** 2).sum(axis=1)
         assert (np.diff(distances) > -1e-6 * distances[1:]).all(), (keys, distances)
-
-
-@mark_known_issue("A4: a scanned row has an exact distance, and its indexed copy an estimate")
-def test_scanned_copy_follows_the_indexed_row_with_the_smaller_key(node):
-    row_count, vectors = 5000, create_correlated_vectors(5000, 1)
-    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="l2"))
-    job = table.rebuild_indexes(publish="manual")
-    job.wait()
-    table.add(create_rows(row_count, vectors[:1000]))
-    options = {"staged_build": job.status()["build_id"], "consistency": "strong"}
-    for query in create_correlated_vectors(50, 3):
-        rows = node.send_query(vector=query.tolist(), **options).require_success()["rows"]
-        keys = [row["id"] for row in rows]
-        for index, key in enumerate(keys):
-            assert key < row_count or key - row_count in keys[:index], keys

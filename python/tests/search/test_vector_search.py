@@ -237,3 +237,20 @@ def test_copy_in_another_shard_does_not_displace_the_row_with_the_smaller_key(no
             assert key < row_count or key - row_count in keys[:index], keys
             copy_count += key >= row_count
     assert copy_count > 100
+
+
+def test_scanned_copy_follows_the_indexed_row_with_the_smaller_key(testbed, node):
+    row_count, vectors = 5000, create_correlated_vectors(5000, 1)
+    table = node.create_table(create_rows(0, vectors), VectorIndex("embedding", metric="l2"))
+    job = table.rebuild_indexes(publish="manual")
+    job.wait()
+    # A worker would add the new rows to the staged index.
+    testbed.worker.stop()
+    table.add(create_rows(row_count, vectors[:1000]))
+    options = {"staged_build": job.status()["build_id"], "consistency": "strong"}
+    for query in create_correlated_vectors(50, 3):
+        body = node.send_query(vector=query.tolist(), **options).require_success()
+        assert body["flat_scan_row_count"] == 1000
+        keys = [row["id"] for row in body["rows"]]
+        for index, key in enumerate(keys):
+            assert key < row_count or key - row_count in keys[:index], keys
