@@ -28,8 +28,16 @@ Two nodes that served a shard from the store had peaked 6 and 10% above their li
 
 The thread that purges the allocator also reads the resident size. What exceeds the allocations and the allowance in two consecutive samples lowers the pool's limit, and evicts cached content at once. The first version then answered 413 to a query that fits a fresh node. Such a job now repeats every 5 s, since idle threads exit with their heaps, and gets 429 at half its timeout.
 
+## Buffers that outlived their query
+
+In `test_near_limits.py`, a query that had fitted got 413 after the large requests: "it needs 210 MiB of memory or more, but --memory-limit leaves it 156 MiB". We suspected the charge for fragmentation. But in the 18 logged refusals of one run it was at most 32 MiB. Samples of the pool after each request showed the cause: 124 MiB stayed allocated after a phrase search of a row with 16 million words.
+
+A thread keeps the buffers of a text search for its next one, and they never shrank. They belonged to no job, so the pool took them for permanent. They ended only with the thread, after 10 s without any job, and each thread could hold a set. A thread now frees the buffers that grow with the input if they exceed 1 MiB. A search that needs more allocates them again; that time was not measured.
+
+`test_query_that_fitted_still_fits_after_a_phrase_search_of_a_long_row` got that 413 before the fix. The run with 156 MiB itself did not recur.
+
 **Tests.** `test_large_results_of_peers_leave_no_memory_in_use`, `test_prefix_of_many_terms_in_many_columns_stays_within_the_limit`, `test_highlights_of_a_row_with_millions_of_matches_stay_within_the_limit`, `test_large_queries_beside_a_fragmented_cache_stay_within_the_limit` and `test_near_limits.py`.
 
 **Cost.** A message of over 64 KiB is copied once more, and a result of over 1 MiB that was not expected takes a round trip for each MiB. A JSON response with facets or highlights is measured before it is written. The messages of protocol `v6` changed. [The pool's journal](../memory-pool.md#checks) has the CPU time.
 
-**Left.** Capacity that is allocated but not yet written hides as much fragmentation, and a sample is 20 ms old.
+**Left.** Capacity that is allocated but not yet written hides as much fragmentation, and a sample is 20 ms old. Fragmentation of up to a quarter of a job's size counts as its own, so a request that nearly fills the pool can get 413 at one time and succeed at another.

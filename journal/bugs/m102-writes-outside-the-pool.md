@@ -11,7 +11,7 @@ Found by independent tests by a model.
 | Cancelled updates, with a stalled store | 1,370 | 318 | The search kept the keys, and the dropped request their budget. | Blocking work holds the budget. |
 | A query that fits alone gets 413 beside appends | | | The pool took the memory of writes for permanent. | Writes are jobs. |
 
-**Jobs.** The encoding and upload of a part, and the build of a segment, are each a job, which starts over under new paths if others hold its memory. Searches and surveys consume their input, so they get 429 instead. A request's keys count as a job while it holds them. Blocking work inherits the account, and is cancelled with its future, which also ends M24 and the remainder of M103.
+**Jobs.** The encoding and upload of a part, and the build of a segment, are each a job, which starts over under new paths if others hold its memory. Searches of keys and surveys consume their input, so they get 429 instead. A request's keys count as a job while it holds them. Blocking work inherits the account, and is cancelled with its future, which also ends M24 and the remainder of M103.
 
 A group whose stored values exceed 64 MiB is halved, and an update that yields over 8 MiB commits alone.
 
@@ -26,4 +26,6 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 
 **The test near the limits** allows a node to keep 32 MiB after all requests. With the append of Chinese text, which it had omitted until this fix, one node kept 32.05 MiB. That append leaves 19 MiB for the tokenizer's dictionary, which a process loads once. The test now loads it first with five characters, and allows what that took, up to 20 MiB, besides the 32 MiB. So it no longer covers a first load during a long append. Of the other writes, three leave 3 to 4 MiB and one 2 MiB, probably in the writer's cache of footers.
 
-**Open.** Of three runs of that test on a busy machine, two failed. In one, the last probe, which had succeeded before the large requests, got 413: "it needs 210 MiB of memory or more, but --memory-limit leaves it 156 MiB". In the other, a delete got 429 without any concurrent request. No run exceeded the limit; the highest peak was 546 of 576 MiB. The cause is not confirmed. The pool's charge for fragmentation, which M101's fix added, is the first suspect. Until this is fixed the test is expected to fail, so it does not guard the peak either.
+**A lone delete got 429.** That failed three of three runs of the test on a busy machine. Its 950 patterns do not fit the node. They fill the pool in small steps, so the refusal lacks only a few bytes, and some fragmentation ends with the job. The pool then finds that the job might fit, and starts it again, as it does a query. But a search ran only once, and its second start gave "other work in progress holds the memory".
+
+The search of a filter consumes no input, so it is now a job that starts over. An oversized one may run twice before its 413, and beside other jobs it waits up to 60 s instead of getting 429 at once. The test is `test_lone_delete_whose_filter_exceeds_the_memory_gets_413`. The searches of keys and the surveys of input still run once, so one that nearly fills the pool can get 429 before its 413. The other failure of the test was [a query's](m101-queries-outside-the-pool.md#buffers-that-outlived-their-query).

@@ -78,6 +78,17 @@ impl WriteTransaction<'_> {
         first_id: FragmentId,
         text: &str,
     ) -> Result<(RowOffsets, bool)> {
+        // Only a second attempt tells a filter that is too large from a temporary lack of memory.
+        let start_attempt = || Box::pin(self.run_filter_search(manifest, first_id, text));
+        self.limits.run_job(start_attempt).await
+    }
+
+    async fn run_filter_search(
+        &self,
+        manifest: &Arc<Manifest>,
+        first_id: FragmentId,
+        text: &str,
+    ) -> Result<(RowOffsets, bool)> {
         let filter_bytes = text.len() as u64 * FILTER_BYTES_FACTOR;
         let filter_permit = self.limits.filter_memory.reserve_bytes(filter_bytes).await;
         let (text, version) = (text.to_owned(), manifest.clone());
@@ -86,7 +97,7 @@ impl WriteTransaction<'_> {
             let (filter, keys) = parse_filter(&text, &version)?;
             Ok((filter, keys, filter_permit))
         });
-        let (filter, keys, filter_permit) = self.limits.run_job_once(parse).await?;
+        let (filter, keys, filter_permit) = parse.await?;
         let scan_bytes = match keys {
             Some(_) => 0,
             None if list_searched_keys(&filter, manifest).is_some() => 0,

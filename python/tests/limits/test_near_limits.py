@@ -18,13 +18,11 @@ import pytest
 from harness import (
     ARROW_MEDIA_TYPE,
     MIN_NODE_MEMORY_MIB,
-    SetupError,
     create_vectors,
     encode_parquet,
     poll_until,
 )
 from harness.data import encode_body
-from known_issues import mark_known_issue
 from stagedex import ScalarIndex, TextIndex, VectorIndex
 
 from .test_memory import create_strings, measure_working_bytes, send_long_query
@@ -342,10 +340,6 @@ def load_chinese_dictionary(node):
     return min(max(0, measure_working_bytes(node) - initial_bytes), MAX_DICTIONARY_BYTES)
 
 
-@mark_known_issue(
-    "M101, M102: after large requests, one that fits alone can get 413 or 429",
-    raises=(AssertionError, SetupError),
-)
 def test_requests_near_their_limits_stay_within_memory_and_end_with_their_client(testbed):
     nodes, requests = prepare_requests(testbed)
     # Only the first node receives writes.

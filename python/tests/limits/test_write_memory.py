@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from harness import MIN_NODE_MEMORY_MIB, poll_until
 
-from .test_memory import assert_within_memory_limit
+from .test_memory import assert_within_memory_limit, create_strings, send_long_query
 
 LONG_ROW_COUNT = 600
 WRITE_TIMEOUT = 300
@@ -92,3 +92,18 @@ def test_cancelled_updates_keep_the_budget_of_their_keys(testbed):
             assert_within_memory_limit(node)
     finally:
         is_released.set()
+
+
+def test_lone_delete_whose_filter_exceeds_the_memory_gets_413(testbed):
+    rows = pa.table({"id": range(1000), "code": ["c"] * 1000, "body": create_strings(1000, 1000)})
+    node = start_small_node(testbed, *[rows] * 100)
+    patterns = (f"code LIKE '%{index:04}{'_' * 1015}'" for index in range(950))
+    request = {"filter": " OR ".join(patterns)}
+    statuses = []
+    for _ in range(3):
+        # The heaps of this query's threads lower the pool's limit for a while. The compiled patterns
+        # fill the pool in small steps, so after their refusal they appear to fit.
+        send_long_query(node, limit=100_000, columns=["body"]).require_success()
+        statuses.append(node.send_post("delete", request, timeout=WRITE_TIMEOUT).status)
+    assert_within_memory_limit(node)
+    assert statuses == [413] * 3

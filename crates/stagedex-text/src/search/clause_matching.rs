@@ -28,6 +28,12 @@ pub struct ClauseMatcher {
 }
 
 impl ClauseMatcher {
+    pub fn count_buffer_bytes(&self) -> usize {
+        size_of::<u32>() * self.buffer.capacity()
+            + self.selection.count_buffer_bytes()
+            + self.phrase_matcher.count_buffer_bytes()
+    }
+
     /// Returns the documents that have each of `tokens`, which are some of the query's required ones. If there
     /// are none, it returns those that match any clause.
     pub fn find_documents(

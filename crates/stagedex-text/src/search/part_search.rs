@@ -30,6 +30,10 @@ const WORD_LOOKUP_COUNT: usize = 16;
 /// Clearing a set takes time for all of its capacity, so a larger one is freed.
 const MAX_CLEARED_COUNT: usize = 2048;
 
+/// A thread frees larger [`ScoreBuffers`] after its search. Between searches they belong to no job, so
+/// the memory pool could neither reclaim them nor wait for them.
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
 thread_local! {
     /// Allocating and clearing them takes longer than a typical search of a small table.
     static BUFFERS: Cell<Option<(BoundBuffers, ScoreBuffers)>> = const { Cell::new(None) };
@@ -60,6 +64,16 @@ struct ScoreBuffers {
     filter_results: Vec<bool>,
 }
 
+impl ScoreBuffers {
+    /// Omits the buffers whose size a window or a batch bounds.
+    fn count_bytes(&self) -> usize {
+        size_of::<u32>() * (self.scored_documents.capacity() + self.documents.capacity())
+            + size_of::<(u32, u32)>() * self.candidates.capacity()
+            + self.scorer.count_buffer_bytes()
+            + self.clause_matcher.count_buffer_bytes()
+    }
+}
+
 impl<'a> PartSearch<'a> {
     pub fn new(
         request: &'a TextRequest,
@@ -81,7 +95,10 @@ impl<'a> PartSearch<'a> {
     }
 
     /// Returns the hits, and the highest score of an omitted row.
-    pub fn finish_search(self) -> (Vec<TextHit>, f32) {
+    pub fn finish_search(mut self) -> (Vec<TextHit>, f32) {
+        if self.buffers.count_bytes() > MAX_RETAINED_BUFFER_BYTES {
+            self.buffers = ScoreBuffers::default();
+        }
         BUFFERS.set(Some((self.bounds.buffers, self.buffers)));
         self.collector.into_hits()
     }

@@ -56,6 +56,11 @@ pub struct PhraseMatcher {
 }
 
 impl PhraseMatcher {
+    /// Returns the size of the buffers that grow with the length of a row.
+    pub fn count_buffer_bytes(&self) -> usize {
+        size_of::<u32>() * (self.starts.capacity() + self.positions.capacity())
+    }
+
     /// Passes the index of each of `documents`, which ascend, and its frequency to `visit`. The first
     /// two terms exclude most documents, so the positions of later ones are rarely read.
     #[inline(always)]

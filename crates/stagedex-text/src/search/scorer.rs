@@ -26,6 +26,10 @@ pub struct BatchScorer {
 }
 
 impl BatchScorer {
+    pub fn count_buffer_bytes(&self) -> usize {
+        size_of::<BatchMatch>() * self.matches.capacity() + self.phrase_matcher.count_buffer_bytes()
+    }
+
     /// Finds the matches of `documents`, which ascend.
     #[inline(always)]
     pub fn find_matches(

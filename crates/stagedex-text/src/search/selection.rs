@@ -55,6 +55,11 @@ pub struct Selection {
 }
 
 impl Selection {
+    pub fn count_buffer_bytes(&self) -> usize {
+        let buffers = [&self.documents, &self.indexes, &self.matcher.matches];
+        size_of::<u32>() * buffers.map(Vec::capacity).iter().sum::<usize>()
+    }
+
     /// Writes the documents of `window` that the lists of all `terms` contain, with their bounds,
     /// to `output`.
     #[inline(never)]
