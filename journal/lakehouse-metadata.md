@@ -23,7 +23,7 @@ None of the others was built. A type may refer only to a `fixed`, so a schema is
 
 A task's reservation was the largest single request. What lasts now has a `HeldMemory`, and every request is added to their sum: the listing, the index of deletes, the files that are open, and a data file's deleted positions.
 
-`delta_kernel` has no hook for its allocations, so `ReplayMemory` estimates them from each batch before the crate receives it: 200 bytes and the strings for each added or removed file of a commit, three such entries for a sidecar or a listed file, and the parsed size of the largest schema and of `_last_checkpoint`. A path that is added and later removed counts twice. Checksum files are left out of the listing, which costs a second read of the commits, as in a table without them. The worker lists up to 32,768 objects of a log, and doubles that limit and its reservation until all fit.
+`delta_kernel` has no hook for its allocations, so `ReplayMemory` estimates them from each batch before the crate receives it: 200 bytes and the strings for each added or removed file of a commit, three such entries for a sidecar or a listed file, and the parsed size of the largest schema and of `_last_checkpoint`. A path that is added and later removed counts twice. Checksum files are left out of the listing, which costs a second read of the commits, as in a table without them. The worker charges each object of the log's listing as it arrives, and grows its reservation by a quarter at a time.
 
 | Log, with a worker of 256 MiB | Peak before | Peak after |
 | --- | --- | --- |

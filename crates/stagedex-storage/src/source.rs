@@ -24,6 +24,9 @@ use crate::{SourceUrl, Store, StoreOptions};
 /// The number of reads of one range of a source among which two must agree.
 const MAX_READ_COUNT: usize = 4;
 
+/// The memory of a listed object without its strings, in a vector that doubles.
+const LISTED_OBJECT_BYTES: usize = 2 * size_of::<SourceObject>();
+
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SourceObject {
@@ -41,6 +44,41 @@ impl From<&ObjectMeta> for SourceObject {
             size_bytes: metadata.size,
             e_tag: e_tag.trim_matches('"').into(),
         }
+    }
+}
+
+/// Charges the objects of a listing, and of those that confirm it, before they are collected.
+struct ListingMemory<'a> {
+    require_memory: &'a (dyn Fn(u64) -> Result<()> + Sync),
+    /// The used and the reserved bytes, or the first refusal.
+    state: Mutex<Result<(u64, u64)>>,
+}
+
+impl<'a> ListingMemory<'a> {
+    fn new(require_memory: &'a (dyn Fn(u64) -> Result<()> + Sync)) -> Self {
+        Self {
+            require_memory,
+            state: Mutex::new(Ok((0, 0))),
+        }
+    }
+
+    /// Returns `None` from the first refusal on.
+    fn charge_object(&self, metadata: &ObjectMeta) -> Option<SourceObject> {
+        let (object, mut state) = (SourceObject::from(metadata), self.state.lock());
+        let (used_bytes, reserved_bytes) = state.as_mut().ok()?;
+        *used_bytes += (LISTED_OBJECT_BYTES + object.key.len() + object.e_tag.len()) as u64;
+        if used_bytes > reserved_bytes {
+            // A refusal may restart the task, so the steps grow.
+            *reserved_bytes = *used_bytes + *used_bytes / 4;
+            if let Err(error) = (self.require_memory)(*reserved_bytes) {
+                *state = Err(error);
+            }
+        }
+        state.is_ok().then_some(object)
+    }
+
+    fn check_refusal(&self) -> Result<()> {
+        self.state.lock().clone().map(drop)
     }
 }
 
@@ -166,21 +204,23 @@ impl SourceBucket {
         Ok(objects)
     }
 
-    /// Returns the objects below the URL whose keys follow `offset`, in order.
+    /// Returns the objects below the URL whose keys follow `offset`, in order. As they arrive,
+    /// `require_memory` receives the total bytes that they are about to take.
     pub async fn list_objects_after(
         &self,
         offset: &str,
         max_count: usize,
+        require_memory: &(dyn Fn(u64) -> Result<()> + Sync),
     ) -> Result<Vec<SourceObject>> {
-        let url = &self.url;
+        let (url, memory) = (&self.url, ListingMemory::new(require_memory));
         let mut objects = confirm_listing(|| async {
-            let select = |metadata: &ObjectMeta| Some(SourceObject::from(metadata));
+            let select = |metadata: &ObjectMeta| memory.charge_object(metadata);
             let listing =
                 self.store
                     .select_objects_after(0, &url.key, Some(offset), max_count, &select);
-            listing
-                .await
-                .map_err(|error| Error::internal(error).with_context(url))
+            let objects = listing.await;
+            memory.check_refusal()?;
+            objects.map_err(|error| Error::internal(error).with_context(url))
         })
         .await?;
         if objects.len() > max_count {

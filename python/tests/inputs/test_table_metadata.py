@@ -4,13 +4,14 @@ import base64
 import gzip
 import json
 import struct
+import urllib.parse
 import uuid
 import zlib
 
 import pyarrow as pa
 import pytest
 from harness import IMPORT_PREFIX, encode_parquet, poll_until
-from harness.proxies import create_store_error
+from harness.proxies import Reply, create_store_error
 from pyroaring import BitMap64
 
 from inputs.test_delta import BITMAP_MAGIC, Z85_FROM_BASE85
@@ -265,6 +266,39 @@ def test_commits_whose_paths_fit_the_memory_limit_are_imported(importer):
     write_removals(importer, 20)
     assert importer.run_import() is None
     assert importer.table.count_rows() == 3
+
+
+def add_log_keys(importer, page_count, name_length):
+    """Extend each whole listing of the log by pages of 1,000 keys of files that no reader needs."""
+
+    def list_page(request):
+        query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(request.path).query))
+        if query.get("prefix") != "incoming/_delta_log/" or "max-keys" in query:
+            return request.forward()
+        page_index = int(query.get("continuation-token", 0))
+        if page_index == 0:
+            body = request.forward().body.decode()
+            entries = body[body.index("<Contents>") : body.rindex("</Contents>")] + "</Contents>"
+        else:
+            entries = "".join(
+                f"<Contents><Key>incoming/_delta_log/x{1000 * page_index + index:0{name_length}}.crc"
+                "</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+                for index in range(1000)
+            )
+        if page_index < page_count:
+            entries += f"<NextContinuationToken>{page_index + 1}</NextContinuationToken>"
+        return Reply(200, f"<ListBucketResult>{entries}</ListBucketResult>".encode())
+
+    importer.worker.store_proxy.intercept_requests("GET", "list-type", list_page)
+
+
+@pytest.mark.parametrize(("name_length", "is_imported"), [(20, True), (990, False)])
+def test_listing_of_a_long_log_stays_within_the_memory_limit(testbed, name_length, is_imported):
+    importer = Importer(testbed, store_proxy=True)
+    importer.write_delta()
+    add_log_keys(importer, 130, name_length)
+    error = importer.run_import()
+    assert error is None if is_imported else "--memory-limit" in error
 
 
 def create_expanding_field():

@@ -24,10 +24,6 @@ const MAX_ORDINARY_PAGE_BYTES: u64 = 32 * MIB;
 const MAX_METADATA_BYTES: u64 = 1024 * MIB;
 /// The limit on the files of a Delta Lake log, from its last checkpoint on.
 const MAX_LOG_FILE_COUNT: usize = 1_000_000;
-/// The limit of the first attempt to list a log. Each further attempt doubles it.
-const INITIAL_LOG_FILE_COUNT: usize = 32_768;
-/// The memory of a listed object, besides the directory in its key.
-const LISTED_OBJECT_BYTES: usize = 200;
 
 /// The root of an object that is itself the source is its directory.
 fn format_input_name(url: &SourceUrl, key: &str) -> String {
@@ -181,28 +177,9 @@ impl TableStore for SourceReader {
 
     fn list_objects_after(&self, directory: &SourceUrl, offset: &str) -> Result<Vec<SourceObject>> {
         let bucket = self.record_error(self.open_bucket(directory))?;
-        let mut max_count = INITIAL_LOG_FILE_COUNT;
-        loop {
-            // A second listing confirms the first.
-            let object_bytes = 2 * (LISTED_OBJECT_BYTES + directory.key().len());
-            self.require_memory((max_count * object_bytes) as u64)?;
-            let listing = async {
-                match bucket.list_objects_after(offset, max_count).await {
-                    // There are more than `max_count` objects.
-                    Err(error)
-                        if error.kind == ErrorKind::InvalidInput
-                            && max_count < MAX_LOG_FILE_COUNT =>
-                    {
-                        Ok(None)
-                    }
-                    result => result.map(Some),
-                }
-            };
-            if let Some(objects) = self.run_requests([listing])?.pop().flatten() {
-                return Ok(objects);
-            }
-            max_count = MAX_LOG_FILE_COUNT.min(2 * max_count);
-        }
+        let require_memory = |bytes| self.require_memory(bytes);
+        let listing = bucket.list_objects_after(offset, MAX_LOG_FILE_COUNT, &require_memory);
+        Ok(self.run_requests([listing])?.remove(0))
     }
 
     fn open_parquet(&self, url: &SourceUrl, size_bytes: u64) -> Result<Input> {
