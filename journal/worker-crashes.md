@@ -23,7 +23,7 @@ Restarts can produce any sequence of closed connections, so only the worker can 
 - **Aborting.** A handler of SIGABRT, SIGSEGV, SIGBUS and SIGILL holds the faulting thread for 500 ms, while other threads tell the leader. This covers a failed allocation and a stack overflow.
 - **Over its memory limit.** The kernel's kill cannot be caught. So a thread compares the anonymous resident memory with `--memory-limit`, or with 90% of the machine's or container's memory if that is less, every 50 ms.
 
-A loss in either state is a **crash**. Any other loss counts only toward the limit of 0.5.0: 32, at most one a second. That limit also ends a task that is killed before its worker has reported its memory.
+A loss in either state is a **crash**. Any other loss counts only toward the limit of 0.5.0: 32, at most one a second.
 
 A task's first loss is retried at once. Each later one is judged after 250 ms, when all connections that closed together have been reported. If a sixteenth of the fleet, or one worker of a small one, disconnected during the attempt without being a suspect, the task's count restarts. A process that connects again has not ended.
 
@@ -32,6 +32,20 @@ After three such crashes the task is **isolated**: it gets a worker to itself, a
 A task is a suspect from its first loss. When that took two, each new task of a bad stage cleared the others twice, and one of 30 seeds ended 331 workers. With one, 100 seeds stay within the test's 320. The table below was measured with two, and before workers reported crashes.
 
 The counts are the leader's memory, so a successor starts again. An isolated task of `auto_index` waits for a worker instead of running in the leader. If fewer than four workers existed and none returns, the leader still runs it.
+
+## Kills without a report
+
+The kernel may kill a worker before it has reported its memory. The leader then sees what it sees in a rolling restart whose every step hits the task, and that must fail no build. So no rule can end such a task before it has ended as many workers as the fleet has, or tell it from the restarts of a lone worker.
+
+| Option | Result |
+| --- | --- |
+| A lower limit than 32 | It fails the rolling restarts of 31 and 50 workers that the simulation tolerates. Not built. |
+| Sampling the memory more often | It only narrows the interval, and a host that runs out of memory kills workers within their limits. Not built. |
+| Counting the losses that spare an idle worker | Chosen. |
+
+A loss is **selective** if another worker that could run the task was idle at its start, and no unrelated worker disconnected during it. Random kills cause that with a probability of at most a half. An isolated attempt fails the build after 10 such losses in a row, or one more than the fleet's size if that is higher. A task is isolated two losses before it could reach that number, which also leaves workers of a busy fleet idle.
+
+A lost task goes alternately to the oldest and to the newest idle worker. It used to stay with the newest, and so followed a host whose worker kept restarting.
 
 ## Measured
 

@@ -6,7 +6,10 @@ import threading
 
 import pyarrow as pa
 import pytest
-from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet
+from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet, poll_until
+
+FLEET_SIZE = 3
+MAX_KILL_COUNT = 12
 
 
 @pytest.mark.parametrize(
@@ -35,3 +38,38 @@ def test_only_workers_that_abort_fail_a_build(testbed, signal_number, expected_s
     assert status["state"] == expected_state, status
     if expected_state == "failed":
         assert "workers crashed" in status["error"] and "rows.parquet" in status["error"]
+
+
+def test_task_whose_workers_are_killed_without_a_report_fails_its_build(testbed):
+    """SIGKILL stands for the kernel's. It hits only the task's workers, and never an idle one."""
+    coordinator = testbed.start_coordinator()
+    testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [1, 2]})))
+    is_released, workers, reader_indexes = threading.Event(), [], queue.Queue()
+    testbed.stack.callback(is_released.set)
+
+    def start_worker():
+        proxy, index = testbed.create_proxy(testbed.store), len(workers)
+
+        def hold_read(_):
+            reader_indexes.put(index)
+            is_released.wait()
+
+        proxy.intercept_requests("GET", "rows.parquet", hold_read)
+        workers.append(testbed.start_worker(store_proxy=proxy))
+
+    for _ in range(FLEET_SIZE):
+        start_worker()
+    job = coordinator.create_table().import_parquet(IMPORT_PREFIX)
+
+    def has_ended():
+        return job.status()["state"] != "running"
+
+    while len(workers) < FLEET_SIZE + MAX_KILL_COUNT:
+        poll_until(lambda: not reader_indexes.empty() or has_ended(), HANG_TIMEOUT)
+        if has_ended():
+            break
+        worker = workers[reader_indexes.get_nowait()]
+        if worker.is_running():
+            worker.stop()
+            start_worker()
+    assert job.status()["state"] == "failed"

@@ -2,7 +2,9 @@
 //!
 //! Restarts can produce any sequence of closed connections. So a loss is a crash only if the worker had
 //! reported an abort or an excess of memory: see [`ProcessHealth`]. And no loss counts against a task
-//! if many other workers disconnected during the attempt. See `journal/worker-crashes.md`.
+//! if many other workers disconnected during the attempt. But a restart ends each worker once, and idle
+//! ones too, so a task also fails if it loses more workers than the fleet has while idle ones survive.
+//! See `journal/worker-crashes.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +24,10 @@ const MAX_ISOLATED_CRASH_COUNT: usize = 2;
 /// The limit on closed connections in a row, with or without a report of a crash. A lease that no worker
 /// can decode closes each, and the kernel may kill a process before it reports its memory.
 const MAX_DISCONNECT_COUNT: u32 = 32;
+
+/// The least number of losses in a row, each beside a surviving idle worker, that fails a build without
+/// a report. Random kills cause each with a probability of at most a half.
+const MIN_SELECTIVE_LOSS_COUNT: usize = 10;
 
 /// Disconnects within this time count as one for [`MAX_DISCONNECT_COUNT`].
 const DISCONNECT_WINDOW: Duration = Duration::from_secs(1);
@@ -63,6 +69,12 @@ pub(super) struct LossHistory {
     next_counted_loss_at: Duration,
     /// Those since the last loss that had another cause, one for each [`DISCONNECT_WINDOW`].
     unexplained_count: u32,
+    /// All since that loss.
+    consecutive_count: usize,
+    /// How many of the latest were selective: another worker was idle, and no unrelated one disconnected.
+    selective_count: usize,
+    /// The most workers that were connected at any loss.
+    max_fleet_size: usize,
     /// The processes that crashed since that loss.
     process_ids: BTreeSet<String>,
     /// How many of them ran an isolated attempt.
@@ -73,18 +85,25 @@ pub(super) struct LossHistory {
 }
 
 impl LossHistory {
-    /// A rolling restart takes the oldest workers first, and would otherwise end each attempt.
+    /// A rolling restart takes the oldest workers first, and a host that keeps failing has the newest.
+    /// Neither ends each attempt if they alternate.
     pub fn prefers_newest_worker(&self) -> bool {
-        self.loss_count > 1
+        self.loss_count > 0 && self.loss_count.is_multiple_of(2)
+    }
+
+    fn get_selective_loss_limit(&self) -> usize {
+        MIN_SELECTIVE_LOSS_COUNT.max(self.max_fleet_size + 1)
     }
 
     pub fn needs_isolation(&self) -> bool {
         self.process_ids.len() >= ISOLATION_CRASH_COUNT
             || self.unexplained_count + 2 >= MAX_DISCONNECT_COUNT
+            || self.consecutive_count + 2 >= self.get_selective_loss_limit()
     }
 
     pub fn forget_crashes(&mut self) {
         (self.unexplained_count, self.isolated_count) = (0, 0);
+        (self.consecutive_count, self.selective_count) = (0, 0);
         self.process_ids.clear();
     }
 }
@@ -99,6 +118,7 @@ pub(super) struct PendingLoss {
     /// Whether the loss is the first of its [`DISCONNECT_WINDOW`].
     is_counted: bool,
     was_isolated: bool,
+    had_idle_alternative: bool,
     /// What [`Scheduler::disconnect_counts`] would be if no other worker had disconnected.
     initial_counts: DisconnectCounts,
 }
@@ -111,6 +131,7 @@ impl Scheduler {
         };
         let (leases, process_id) = (worker.leases.clone(), worker.description.id.clone());
         let (now, has_crashed) = (self.now, worker.health != ProcessHealth::Healthy);
+        let fleet_size = self.fleet.count_responsive_workers();
         let is_unrelated = leases.is_empty() || !leases.iter().all(|it| self.is_suspect(*it));
         self.disconnect_counts = self.disconnect_counts.add_disconnect(is_unrelated);
         for &lease in &leases {
@@ -123,6 +144,7 @@ impl Scheduler {
                 has_crashed,
                 is_counted: false,
                 was_isolated: leases.len() == 1 && self.is_isolated(attempt.get_task_key()),
+                had_idle_alternative: attempt.has_idle_alternative,
                 initial_counts: attempt.initial_counts.add_disconnect(is_unrelated),
             };
             let (duration, priority) = (
@@ -133,6 +155,7 @@ impl Scheduler {
                 let task = self.get_started_task(loss.key);
                 let losses = &mut task.expect("the lease was valid").losses;
                 losses.max_attempt_duration = losses.max_attempt_duration.max(duration);
+                losses.max_fleet_size = losses.max_fleet_size.max(fleet_size);
                 losses.priority = priority;
                 losses.loss_count += 1;
                 loss.is_counted = now >= losses.next_counted_loss_at;
@@ -147,6 +170,20 @@ impl Scheduler {
             }
             self.release_slot(lease);
         }
+    }
+
+    /// Whether `key` has lost a worker, and an idle one other than `chosen` could run it too.
+    pub(super) fn has_idle_alternative(&self, key: TaskKey, chosen: WorkerId) -> bool {
+        let task = self.builds[&key.build].started_tasks.get(&key.task);
+        let task = task.filter(|task| task.losses.loss_count > 0);
+        let (Some(task), Some(worker)) = (task, self.fleet.get_worker(chosen)) else {
+            return false;
+        };
+        let memory_bytes = worker.description.capacity.memory_bytes;
+        (self.fleet.list_large_workers(memory_bytes)).any(|(id, worker)| {
+            let has_failed = worker.failure_count > 0 || task.failed_workers.contains(&id);
+            id != chosen && worker.leases.is_empty() && !has_failed
+        })
     }
 
     fn is_suspect(&self, lease: LeaseId) -> bool {
@@ -203,6 +240,12 @@ impl Scheduler {
             return None;
         }
         losses.unexplained_count += u32::from(loss.is_counted);
+        losses.consecutive_count += 1;
+        if loss.had_idle_alternative && counts.unrelated == initial.unrelated {
+            losses.selective_count += 1;
+        } else {
+            losses.selective_count = 0;
+        }
         if loss.has_crashed {
             losses.process_ids.insert(loss.process_id.clone());
         }
@@ -220,6 +263,10 @@ impl Scheduler {
             && losses.process_ids.len() >= ISOLATION_CRASH_COUNT + MAX_ISOLATED_CRASH_COUNT
         {
             return Some(format!("{} workers crashed", losses.process_ids.len()));
+        }
+        if losses.selective_count >= losses.get_selective_loss_limit() {
+            let count = losses.selective_count;
+            return Some(format!("workers disconnected {count} times"));
         }
         (losses.unexplained_count + 1 >= MAX_DISCONNECT_COUNT)
             .then(|| format!("workers disconnected {MAX_DISCONNECT_COUNT} times"))

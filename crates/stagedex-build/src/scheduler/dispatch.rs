@@ -215,6 +215,7 @@ impl Scheduler {
             .get_worker(worker)
             .filter(|_| self.is_isolated(key));
         let isolated_bytes = isolated_worker.map_or(0, |it| it.description.capacity.memory_bytes);
+        let has_idle_alternative = self.has_idle_alternative(key, worker);
         let build = self.builds.get_mut(&key.build).expect("the build exists");
         let generation = build.logged.get_runnable_generation(key.task);
         let id = AttemptId {
@@ -256,6 +257,7 @@ impl Scheduler {
             is_revoked: false,
             is_transfer_backup: false,
             initial_counts: self.disconnect_counts,
+            has_idle_alternative,
         };
         self.occupy_slot(&attempt, heartbeat_interval);
         self.attempts.insert(id.lease, attempt);

@@ -147,6 +147,8 @@ struct Attempt {
     is_transfer_backup: bool,
     /// [`Scheduler::disconnect_counts`] at `started_at`.
     initial_counts: DisconnectCounts,
+    /// [`Scheduler::has_idle_alternative`] at `started_at`.
+    has_idle_alternative: bool,
 }
 
 impl Attempt {

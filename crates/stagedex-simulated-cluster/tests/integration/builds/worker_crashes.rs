@@ -212,9 +212,56 @@ fn task_that_ends_its_workers_without_a_report_fails_its_import_and_names_its_in
         });
         let status = wait_with_restarts(cluster, &build_id, RESTART_INTERVAL, || ()).await;
         let (error, killed_count) = (status.error.unwrap(), count_killed_workers(cluster));
-        // At most four retries fall into each of the 32 counted seconds.
-        assert!(killed_count <= 4 * 32, "{killed_count}: {error}");
+        assert!(killed_count <= 12, "{killed_count}: {error}");
         assert!(error.contains("the generated rows"), "{error}");
+    });
+}
+
+#[test]
+fn task_that_ends_its_workers_without_a_report_is_isolated_from_a_busy_fleet() {
+    let shape = Shape {
+        row_count: 40_000,
+        ..SMALL
+    };
+    run_scenario(shape, async |cluster| {
+        let simulation = cluster.simulation.clone();
+        cluster.script.add_callback(move |attempt, behavior| {
+            behavior.compute_time = Duration::from_secs(1);
+            if attempt.stage == "scan" && attempt.id.task.task == 0 {
+                crash_worker(&simulation, attempt, Duration::ZERO, ProcessHealth::Healthy);
+            }
+        });
+        let build = cluster.submit_build(TABLE, &["scalar"]).await.unwrap();
+        let status = wait_with_restarts(cluster, &build.build_id, RESTART_INTERVAL, || ()).await;
+        assert_eq!(status.state, BuildState::Failed);
+        let killed_count = count_killed_workers(cluster);
+        assert!(killed_count <= 32, "{killed_count}");
+    });
+}
+
+#[test]
+fn host_whose_worker_keeps_restarting_fails_no_build() {
+    const INTERVAL: Duration = Duration::from_secs(2);
+    const RESTART_COUNT: u32 = 40;
+    let shape = Shape {
+        worker_count: 2,
+        ..SMALL
+    };
+    run_scenario(shape, async |cluster| {
+        (cluster.script).add_callback(|_, it| it.compute_time = INTERVAL * RESTART_COUNT);
+        let build_id = submit_import(cluster, 1).await;
+        for restart_index in 0..RESTART_COUNT {
+            cluster.sleep(INTERVAL).await;
+            // After two other losses, the task is on the newest worker.
+            let worker = match restart_index {
+                0 | 1 => cluster.script.list_attempts().pop().unwrap().worker,
+                _ => cluster.list_workers().pop().unwrap(),
+            };
+            worker.kill();
+            cluster.add_worker();
+        }
+        let status = cluster.wait_for_build(TABLE, &build_id).await.unwrap();
+        assert_eq!(status.state, BuildState::Committed, "{:?}", status.error);
     });
 }
 
