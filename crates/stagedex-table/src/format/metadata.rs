@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use stagedex_core::{Error, ErrorKind, FORMAT_VERSION, Result, SharedEnvironment};
 use stagedex_storage::{ObjectVersion, Payload, RecordChange, Store, WriteOutcome};
 
+use super::value_ranges::check_head;
 use super::{format_1, list_expected_head_paths, read_expected_head};
 use crate::layout::HEAD_PREFIX;
 use crate::{Head, ObjectId, TableLayout, get_head_name};
@@ -44,7 +45,9 @@ pub(crate) async fn read_listed_head(store: &Store, path: &str) -> Result<Option
 
 fn decode_head(path: &str, payload: &Payload) -> Result<Head> {
     let head = payload.decode_versioned::<format_1::Head, Head>();
-    head.map_err(|error| error.with_context(path))
+    let head = head.map_err(|error| error.with_context(path))?;
+    check_head(&head).map_err(|cause| Error::damaged_file(path, cause))?;
+    Ok(head)
 }
 
 /// Returns the name of every table that is not dropped, in order. One whose head is damaged or lost has its

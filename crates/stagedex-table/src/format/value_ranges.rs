@@ -7,11 +7,15 @@ use std::ops::RangeInclusive;
 use stagedex_core::{FileRef, Fragment, Segment};
 
 use super::ManifestRecord;
+use crate::Head;
 
 /// Far above the size of any file or column of a fragment, and low enough for sums over a table.
 const MAX_SIZE_BYTES: u64 = 1 << 42;
 /// Far above the largest `shard_count`. A layout has an entry for each lower index.
 const MAX_SHARD_INDEX: u64 = 1 << 16;
+
+/// Far above the counters of a head after millions of repairs, and low enough for their sums.
+const MAX_COUNTER: u64 = 1 << 62;
 
 /// The error describes the invalid value.
 pub(super) type RangeCheck = Result<(), String>;
@@ -76,6 +80,26 @@ pub(super) fn check_fragment(fragment: &Fragment) -> RangeCheck {
 pub(super) fn check_segment(segment: &Segment) -> RangeCheck {
     check_range("shard_index", segment.shard_index, 0..=MAX_SHARD_INDEX)?;
     check_files(segment.files.iter())
+}
+
+/// Cleanup would take the latest version for expired if its serial were outside the retained range.
+pub(super) fn check_head(head: &Head) -> RangeCheck {
+    for (name, value) in [
+        ("sequence", head.sequence),
+        ("epoch", head.epoch),
+        ("next_transaction_number", head.next_transaction_number),
+        ("next_serial", head.next_serial),
+    ] {
+        check_range(name, value, 0..=MAX_COUNTER)?;
+    }
+    let Some(latest) = head.latest.map(|latest| latest.id) else {
+        return check_range("expiry_serial", head.expiry_serial, 0..=head.next_serial);
+    };
+    check_range("the incarnation", latest.incarnation, 0..=MAX_COUNTER)?;
+    check_range("the latest version", latest.number, 1..=MAX_COUNTER)?;
+    let serial = latest.serial();
+    check_range("next_serial", head.next_serial, serial + 1..=MAX_COUNTER)?;
+    check_range("expiry_serial", head.expiry_serial, 0..=serial)
 }
 
 pub(super) fn check_record(record: &ManifestRecord) -> RangeCheck {

@@ -299,6 +299,44 @@ fn deletion_log_with_an_impossible_count_or_position_is_damaged() {
 }
 
 #[test]
+fn head_with_an_impossible_counter_is_damaged_and_cleanup_deletes_nothing() {
+    let edits: [fn(&mut Head); 9] = [
+        |head| head.expiry_serial = head.next_serial,
+        |head| head.next_serial -= 1,
+        |head| head.next_serial = u64::MAX,
+        |head| head.sequence = u64::MAX,
+        |head| head.epoch = u64::MAX,
+        |head| head.next_transaction_number = u64::MAX,
+        |head| head.latest.as_mut().unwrap().id.number = 0,
+        |head| head.latest.as_mut().unwrap().id.number = u64::MAX,
+        |head| head.latest.as_mut().unwrap().id.incarnation = u64::MAX,
+    ];
+    for edit in edits {
+        run_seed(0, async |cluster| {
+            cluster.append_fragments(3).await;
+            let (store, path) = (cluster.simulation.store(), cluster.layout.get_head_path());
+            let (original, paths) = (cluster.get_head(), cluster.list_paths());
+            let mut head = original.clone();
+            edit(&mut head);
+            store.put_record(&path, &head).await.unwrap();
+            let pass = cluster.start_leader(create_settings()).spawn_cleanup(false);
+            let errors = [
+                pass.await.unwrap().err(),
+                cluster.start_reader().1.list_versions(TABLE).await.err(),
+            ];
+            for error in errors {
+                let kind = error.map(|error| error.kind);
+                assert!(matches!(kind, Some(ErrorKind::DamagedFile { .. })));
+            }
+            assert_eq!(cluster.list_paths(), paths);
+            store.put_record(&path, &original).await.unwrap();
+            cluster.start_leader(create_settings());
+            assert_eq!(cluster.append_rows(1).await.number, 5);
+        });
+    }
+}
+
+#[test]
 fn archive_object_with_the_content_of_its_predecessor_is_damaged() {
     run_scenario(async |cluster| {
         let get_ids = || {
