@@ -97,6 +97,39 @@ fn key_of_a_grouped_write_costs_a_leader_under_40_bytes() {
     });
 }
 
+/// The simulated store shares the allocator, so an object that cleanup misses counts too.
+#[test]
+fn memory_under_steady_writes_stops_growing_once_outcomes_expire() {
+    const PASS_COUNT: u32 = 12;
+    const GROUP_COUNT: u32 = 50;
+    run_seed(1, async |cluster| {
+        let (mut key_indexes, mut peaks) = (0.., Vec::new());
+        for _hour in 0..24 {
+            let mut peak_bytes = 0;
+            for _ in 0..PASS_COUNT {
+                for _ in 0..GROUP_COUNT {
+                    let keys = key_indexes.by_ref().take(20).map(|it: u32| it.to_string());
+                    let keys = Vec::from_iter(keys);
+                    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+                    let request = cluster.prepare_group(&keys).await;
+                    cluster.commit_group(request, None).await;
+                    cluster.replace_rows().await;
+                    let interval = HOUR / (PASS_COUNT * GROUP_COUNT);
+                    cluster.simulation.sleep(interval).await;
+                }
+                cluster.run_cleanup().await;
+                cluster.get_coordinator().take_events();
+                peak_bytes = peak_bytes.max(THREAD_BYTES.get().0);
+            }
+            peaks.push(peak_bytes);
+        }
+        println!("the peak bytes of each hour: {peaks:?}");
+        let [earlier, later] = [&peaks[3..9], &peaks[18..]].map(|it| it.iter().max().unwrap());
+        let commit_count = 15 * 2 * PASS_COUNT * GROUP_COUNT;
+        assert!(later - earlier < 16 * commit_count as isize, "{peaks:?}");
+    });
+}
+
 #[test]
 fn long_message_is_stored_shortened() {
     run_seed(1, async |cluster| {

@@ -44,7 +44,7 @@ impl Cluster {
         self.send_group_command(command).await.unwrap()
     }
 
-    async fn prepare_group(&self, keys: &[&str]) -> CommitRequest {
+    pub async fn prepare_group(&self, keys: &[&str]) -> CommitRequest {
         let id = self.open_group(keys).await.open.unwrap().transaction.id;
         let rows = create_rows(self.write_file(id).await, keys.len() as u32);
         CommitRequest {
