@@ -44,6 +44,12 @@ fn get_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Whether `socket` has one of the last quarter of the process's descriptors. The kernel assigns the
+/// lowest free one, so all below it were in use.
+pub(crate) fn has_scarce_descriptor(socket: &TcpStream) -> bool {
+    socket.as_raw_fd() as u64 >= get_descriptor_limit() / 4 * 3
+}
+
 impl AnonymousConnections {
     pub fn new(has_tls: bool) -> Self {
         let min_lifetime = if has_tls {
@@ -62,9 +68,8 @@ impl AnonymousConnections {
         }
     }
 
-    /// The kernel assigns the lowest free descriptor, so all below that of `socket` were in use.
     fn choose_pools(&self, socket: &TcpStream) -> &Pools {
-        if socket.as_raw_fd() as u64 >= get_descriptor_limit() / 4 * 3 {
+        if has_scarce_descriptor(socket) {
             &self.scarce_pools
         } else {
             &self.ordinary_pools

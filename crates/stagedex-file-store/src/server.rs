@@ -21,7 +21,9 @@ use tokio::task::JoinSet;
 use tracing::Dispatch;
 use tracing::instrument::WithSubscriber;
 
-use crate::anonymous::{AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES};
+use crate::anonymous::{
+    AnonymousConnections, ConnectionPermit, MAX_REQUEST_HEAD_BYTES, has_scarce_descriptor,
+};
 use crate::api::{AccessCheck, Api};
 use crate::bucket::Bucket;
 use crate::multipart::Uploads;
@@ -198,6 +200,8 @@ impl FileStore {
             self.handle_request(request)
         });
         let connection = http1::Builder::new()
+            // Otherwise idle connections could hold the descriptors that requests need for files.
+            .keep_alive(!has_scarce_descriptor(&socket))
             .timer(TokioTimer::new())
             .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
             .max_header_size(MAX_REQUEST_HEAD_BYTES)
