@@ -6,7 +6,7 @@ from . import mark_known_issue
 
 
 @mark_known_issue(
-    "H17: an unloaded part of format 1 is read separately for counts and for hits", strict=True
+    "H17: each step reads its blocks of an unloaded part of format 1 again", strict=True
 )
 def test_text_query_reads_an_unloaded_part_of_format_1_in_one_pass(testbed):
     install_fixture(testbed, "format-1")

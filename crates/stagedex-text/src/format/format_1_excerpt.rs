@@ -25,6 +25,8 @@ const SLOT_WINDOW_BYTES: u64 = 128 * SLOT_BYTES as u64;
 /// No length of a list is stored, so its read grows until it is complete.
 const FIRST_LIST_BYTES: u64 = 16 << 10;
 const LIST_GROWTH: u64 = 4;
+/// A read is rounded to blocks, and may include the gap to the next one.
+const BUFFER_OVERHEAD_BYTES: u64 = 384 << 10;
 /// The most bytes that a pass over all lists of a column holds, beyond one list.
 const MAX_PASS_BYTES: u64 = 8 << 20;
 
@@ -165,6 +167,12 @@ impl<'a> Excerpt<'a> {
             has_positions: self.footer.has_positions,
             content,
         })
+    }
+
+    /// Includes the parts of the read buffers that the lists keep allocated.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let lengths = self.lists.iter().map(|(_, content)| content.len() as u64);
+        lengths.map(|length| length + BUFFER_OVERHEAD_BYTES).sum()
     }
 
     /// Returns the number of rows of the whole part.

@@ -1,6 +1,6 @@
 //! Opens the parts of some segments for one query, and collects their statistics.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use stagedex_core::{Result, split_by_bytes};
 use stagedex_index::SearchContext;
@@ -54,6 +54,8 @@ pub struct PartSet<'a> {
     loaded: Vec<LoadedPart<'a>>,
     /// Parts of format 1 that are not loaded.
     unconverted: Vec<PartLocation<'a>>,
+    /// What the counts have read of the first of those, up to [`MAX_EXCERPT_BYTES`].
+    counted_excerpts: OnceLock<Vec<Excerpt<'a>>>,
     stored: Vec<StoredPart<'a>>,
 }
 
@@ -95,6 +97,7 @@ impl<'a> PartSet<'a> {
             segments,
             loaded,
             unconverted,
+            counted_excerpts: OnceLock::new(),
             stored,
         })
     }
@@ -174,13 +177,19 @@ impl<'a> PartSet<'a> {
         for part in loaded_parts {
             add_part(part.location, part.header, part.payloads)?;
         }
+        let (mut excerpts, mut excerpt_bytes) = (Vec::new(), 0);
         for &location in &self.unconverted {
             let sum = &mut sums[usize::from(!location.segment.is_counted)];
             let excerpt = self.read_excerpt(location)?;
             let columns = excerpt.load_totals(&query.columns, location.segment.context)?;
             sum.add_excerpt(query, &excerpt, &columns)
                 .ok_or_else(|| location.create_error())?;
+            excerpt_bytes += excerpt.estimate_memory_bytes();
+            if excerpt_bytes <= MAX_EXCERPT_BYTES {
+                excerpts.push(excerpt);
+            }
         }
+        self.counted_excerpts.get_or_init(|| excerpts);
         Ok(sums)
     }
 
@@ -242,13 +251,18 @@ impl<'a> PartSet<'a> {
         Excerpt::read(location.file(), location.files(), terms, columns)
     }
 
-    /// Holds one part's lists at a time, so that a table larger than memory can be searched.
+    /// Converts one part's lists at a time, so that a table larger than memory can be searched.
     fn visit_converted_parts(
         &self,
         mut visit: impl FnMut(&[OpenPart<'_>]) -> Result<()>,
     ) -> Result<()> {
-        for &location in &self.unconverted {
-            let Some(part) = self.read_excerpt(location)?.convert_lists()? else {
+        for (index, &location) in self.unconverted.iter().enumerate() {
+            location.segment.context.check_cancellation()?;
+            let part = match self.counted_excerpts.get().and_then(|it| it.get(index)) {
+                Some(excerpt) => excerpt.convert_lists()?,
+                None => self.read_excerpt(location)?.convert_lists()?,
+            };
+            let Some(part) = part else {
                 continue;
             };
             let parts = [(location, Arc::new(part))];

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -114,6 +115,7 @@ fn converted_parts_give_the_results_of_a_new_build() {
 struct CountingContext<'a> {
     segments: &'a Segments,
     read_bytes: AtomicU64,
+    ranges: Mutex<Vec<Range<u64>>>,
     objects: Mutex<HashMap<u128, SharedObject>>,
 }
 
@@ -121,6 +123,8 @@ impl FileSource for CountingContext<'_> {
     fn read_ranges(&self, requests: &[RangeRequest<'_>]) -> Result<Vec<Bytes>> {
         let lengths = requests.iter().map(|(_, range)| range.end - range.start);
         self.read_bytes.fetch_add(lengths.sum(), Ordering::Relaxed);
+        let ranges = requests.iter().map(|(_, range)| range.clone());
+        self.ranges.lock().unwrap().extend(ranges);
         self.segments.files.read_ranges(requests)
     }
 }
@@ -163,6 +167,7 @@ fn search_of_an_unloaded_part_reads_only_its_ranges() {
     let context = &CountingContext {
         segments,
         read_bytes: AtomicU64::new(0),
+        ranges: Mutex::default(),
         objects: Mutex::default(),
     };
     let kind = IndexKind::Text {
@@ -190,4 +195,10 @@ fn search_of_an_unloaded_part_reads_only_its_ranges() {
     // Only the first search counts the rows with tokens.
     search_text(&request, &[segment], TextScope::WholeVersion, None, context).unwrap();
     assert!(context.read_bytes.load(Ordering::Relaxed) < 2 * read_bytes);
+    // The hits use what the counts have read.
+    context.ranges.lock().unwrap().clear();
+    search_text(&request, &[segment], TextScope::WholeVersion, None, context).unwrap();
+    let ranges = context.ranges.lock().unwrap();
+    let footer_reads = ranges.iter().filter(|it| it.end == content.len() as u64);
+    assert_eq!(footer_reads.count(), 1, "{ranges:?}");
 }
