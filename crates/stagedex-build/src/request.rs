@@ -217,13 +217,6 @@ impl ImportRequest {
         };
         Err(Error::invalid_input(message))
     }
-
-    /// Fixes the defaults of an import of release 0.5.0, whose base version has the number `base_version`.
-    pub(crate) fn resolve_defaults(&mut self, base_version: u64) {
-        if self.mode == ImportMode::Replace {
-            self.since_version.get_or_insert(base_version);
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -116,7 +116,14 @@ pub(crate) async fn submit_import(
         request.validate(state.head.get_latest()?.id.number)?;
         let mut since_version = request.since_version;
         if request.mode == ImportMode::Replace && since_version.is_none() {
-            since_version = Some(resolve_since_version(term, table, &state).await?);
+            let resolved = resolve_since_version(term, table, &state).await;
+            since_version = Some(match retried_build.and_then(|it| it.transaction.base) {
+                // Only release 0.5.0 recorded none. The source is no newer than that submission.
+                Some(base) => resolved.map(|_| base.id.number).map_err(|error| {
+                    error.with_context("cannot retry this import; submit it again")
+                })?,
+                None => resolved?,
+            });
         }
         Ok((submission.check_earlier_retries().await?, since_version))
     };
@@ -199,8 +206,7 @@ pub(crate) async fn retry_build(
         return Err(create_refusal("committed"));
     }
     if outcome.transaction.operation == Operation::Import {
-        let mut request = BuildDescription::<ImportRequest>::decode(&outcome.transaction)?.request;
-        request.resolve_defaults(outcome.transaction.base.map_or(0, |base| base.id.number));
+        let request = BuildDescription::<ImportRequest>::decode(&outcome.transaction)?.request;
         return submit_import(term, table, request, idempotency_key, Some(&outcome)).await;
     }
     let first = BuildDescription::<BuildRequest>::decode(&outcome.transaction)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stagedex_build::{BuildState, ImportMode, ImportRequest, LogEntry, PublishMode};
-use stagedex_core::ErrorKind;
+use stagedex_core::{ErrorKind, codec};
 use stagedex_simulated_cluster::read_rows;
 use stagedex_simulation::{Fault, Rule};
 use stagedex_table::{
@@ -295,4 +295,49 @@ fn staged_replacement_is_published_unless_rows_are_written() {
             );
         });
     }
+}
+
+/// Returns the id of an aborted replacement without `since_version`, as release 0.5.0 recorded it.
+async fn abort_replacement_of_release_0_5(cluster: &Fixture) -> String {
+    let description = (create_request(), Vec::<()>::new(), Duration::ZERO);
+    let request = OpenRequest {
+        description: codec::encode_stored(&description),
+        ..OpenRequest::new(Operation::Import, None)
+    };
+    let client = cluster.create_client(&cluster.simulation.test_node());
+    let state = TransactionState::from(client.open(TABLE, request).await.unwrap());
+    let build_id = state.transaction().id.to_string();
+    cluster.abort_build(TABLE, &build_id).await.unwrap();
+    build_id
+}
+
+#[test]
+fn retry_of_a_replacement_of_release_0_5_without_since_version_undoes_no_write() {
+    run_scenario(SMALL, async |cluster| {
+        let retry = async |build_id: &String| {
+            let retry = cluster.call_leader(|leader| {
+                let build_id = build_id.clone();
+                async move { leader.retry_build(TABLE, &build_id, None).await }
+            });
+            retry.await.map(|status| status.build_id)
+        };
+        let after_write = abort_replacement_of_release_0_5(cluster).await;
+        let error = retry(&after_write).await.unwrap_err();
+        assert!(
+            error.message.contains("since_version is required"),
+            "{error}"
+        );
+
+        // A later replacement is a write too, although a new submission may follow it.
+        expect_replacement(
+            cluster,
+            &submit_replacement(cluster, &create_request()).await,
+        )
+        .await;
+        let outdated = retry(&after_write).await.unwrap();
+        cluster.expect_state(&outdated, BuildState::Conflict).await;
+
+        let after_replacement = abort_replacement_of_release_0_5(cluster).await;
+        expect_replacement(cluster, &retry(&after_replacement).await.unwrap()).await;
+    });
 }
