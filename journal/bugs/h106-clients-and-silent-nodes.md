@@ -13,6 +13,8 @@ Found by an independent test by a model.
 
 **Options for long calls.** Doubling works through a load balancer, but repeats the work: a `verify` of 10 minutes would first lose 19. Liveness checks repeat nothing, but through a load balancer they can reach another node. A delete is nearly always short, so it doubles. Interim responses on the call's own connection would serve both, but `hyper` cannot send them.
 
+A check that names its request would reach the right node only by chance, and never under a balancer with affinity by connection. Padding before the body would need the status in that body, and a balancer may buffer it. Neither was built.
+
 **Left.** Behind a load balancer, a write command, `verify` and `repair_table` wait for a paused node until the balancer ends the connection.
 
 **Tests.** `test_silent_nodes.py`, `test_cancelled_adds_of_blocked_sources_do_not_block_later_calls`, `test_refused_add_closes_the_stream_of_its_relation`.
