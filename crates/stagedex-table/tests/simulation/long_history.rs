@@ -224,12 +224,24 @@ async fn run_random_history(cluster: Cluster) {
     }
     cluster.run_cleanup().await;
     cluster.run_cleanup().await;
-    assert_eq!(list_unreferenced_files(&cluster).await, [].into());
+    // A repair keeps all files of a commit that it may have discarded, until its version expires.
+    let (head, mut paths) = (cluster.get_head(), list_unreferenced_files(&cluster).await);
+    for (id, serial) in &head.discarded_transactions {
+        assert!(head.is_retained(*serial), "{id} is held for {serial}");
+        paths.retain(|path| !path.contains(&format!("/{id}/")));
+    }
+    assert_eq!(paths, [].into());
 }
 
 #[test]
 fn sweep_of_a_random_history_is_exact() {
     run_seeds(0..8, |seed| run_seed(seed, run_random_history));
+}
+
+/// In this history, a failed swap of the last commit directly precedes a repair.
+#[test]
+fn sweep_is_exact_beside_the_files_that_a_repair_keeps() {
+    run_seed(8_000_109, run_random_history);
 }
 
 #[test]
