@@ -237,6 +237,16 @@ def test_phrase_that_ends_in_a_grapheme_of_two_letters_is_found(table, phrase):
     assert list_keys(table.search().phrase(phrase[:-1])) == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize(
+    ("tokenizer", "titles"),
+    [("greek", ["ιστός", "όταν"]), ("turkish", ["leri", "ev"]), ("tamil", ["உங்கள்", "வீடு"])],
+)
+def test_word_without_a_stem_finds_only_its_row(table, tokenizer, titles):
+    index_titles(table, titles, tokenizer)
+    for prefix in (False, True):
+        assert list_keys(table.search().text(titles[0], prefix=prefix)) == [0]
+
+
 def test_lao_phrase_keeps_a_symbol_at_its_start_or_end(table):
     index_titles(table, ["ນົມ™", "ຂ້າວຫນົມ", "ໝໍ້", "№ ມໍ້", "ຂ້າວຫນົມ™"])
     assert list_keys(table.search().phrase("ນົມ™")) == [0, 4]

@@ -60,6 +60,7 @@ impl Tokenizer {
             folds_accents,
             is_version_1: version == 1,
             has_version_3_rules: version >= 3,
+            allows_empty_stems: version < 5,
         };
         Ok(Self {
             base,

@@ -21,6 +21,7 @@ pub struct WordRules {
     pub folds_accents: bool,
     pub is_version_1: bool,
     pub has_version_3_rules: bool,
+    pub allows_empty_stems: bool,
 }
 
 impl WordRules {
@@ -101,6 +102,16 @@ impl WordRules {
         tokens
     }
 
+    /// A stemmer may take a whole word for a suffix. Such a word stays, without the accents that the
+    /// Greek stemmer would remove.
+    fn stem_word(self, word: &str, filters: &mut LanguageFilters) -> String {
+        let stem = filters.stem_word(word);
+        if stem.is_empty() && !self.allows_empty_stems {
+            return remove_accents(word);
+        }
+        stem
+    }
+
     /// Folding first makes a word equal to its unaccented spelling, but hides accented suffixes
     /// from the stemmer. So the result of stemming first is a second term, if it differs.
     pub fn emit_stems(self, word: &str, filters: &mut LanguageFilters, sink: &mut TokenSink<'_>) {
@@ -112,7 +123,7 @@ impl WordRules {
                 sink.emit_term(&format!("{folded}{STOP_WORD_SUFFIX}"), 0);
             }
             if !is_stop_word {
-                sink.emit_alternative(&self.fold_word(&filters.stem_word(word)));
+                sink.emit_alternative(&self.fold_word(&self.stem_word(word, filters)));
             }
             return;
         }
@@ -122,11 +133,11 @@ impl WordRules {
         {
             return;
         }
-        let stem = filters.stem_word(&folded);
+        let stem = self.stem_word(&folded, filters);
         let term = self.fold_word(&stem);
         sink.emit_term(&term, 0);
         if folded != word {
-            let stem = filters.stem_word(word);
+            let stem = self.stem_word(word, filters);
             let alternative = self.fold_word(&stem);
             if alternative != term {
                 sink.emit_alternative(&alternative);

@@ -234,6 +234,18 @@ fn folding_keeps_both_accents_and_inflections_insignificant() {
 }
 
 #[test]
+fn words_without_a_stem_match_each_other_only_before_version_5() {
+    let texts = ["ιστός", "όταν", "έως", "ίδιο"];
+    for tokenizer in ["greek", "greek+ascii_folding"] {
+        for query in ["ιστός", "ΙΣΤΟΣ"] {
+            assert_eq!(find_rows(tokenizer, &texts, Words, query), [0]);
+        }
+    }
+    let rows = find_rows_in_version(4, "greek", &texts, Words, "ιστός");
+    assert_eq!(rows, [0, 1, 2, 3]);
+}
+
+#[test]
 fn stemmers_accept_case_folded_words() {
     assert_found("turkish", "IRMAK İZMİR'de", "ırmak izmir");
     assert_found("turkish_stem", "ırmaklar", "IRMAK");
