@@ -15,7 +15,7 @@ Found by an independent test by a model.
 
 **Fix.** `excluded_rows.rs`. An update, or an upsert with `if_greater`, that would change the schema first finds the rows that apply. If those need another schema than all rows do, it writes `Input::without_rows` of the others, and keeps their keys. After a concurrent commit it searches those keys in the new fragments, and starts over only if one now applies. All rows are still validated. A group never changes the schema, so it needs nothing.
 
-A row that applied when it was compared, and that a concurrent commit supersedes, still widens its columns. The table then equals the one that the other order of those two writes gives.
+A row that applied when it was compared, and that a concurrent commit supersedes, still widened its columns: [L130](l130-overtaken-row-widens-columns.md).
 
 **Tests.** `test_excluded_rows.py` failed without the fix, apart from the two cases that guard the restart.
 

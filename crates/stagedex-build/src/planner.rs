@@ -75,6 +75,17 @@ pub trait ImportPlanner: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Whether the last of `rounds`, which is of [`crate::SELECTION_STAGE`], may have chosen another schema
+    /// if it had also excluded `rows`.
+    fn may_change_selection(
+        &self,
+        _schema: &Schema,
+        _rounds: &[RoundOutputs],
+        _rows: &RowSet,
+    ) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Returns the columns of `schema` that no object has, once `rounds` are complete. For an upsert of
     /// plain objects, it returns those that any lacks. It also returns the struct fields that a row omits.
     fn list_missing_columns(

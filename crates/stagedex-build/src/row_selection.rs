@@ -9,7 +9,7 @@
 //! ```
 //!
 //! The commit then has the rewritten fragments, but later matches still read the first ones. Both rounds
-//! are repeated if such a match makes an excluded row apply.
+//! are repeated if such a match makes an excluded row apply, or discards one that the schema may depend on.
 
 use stagedex_core::{Result, RowAddress};
 use stagedex_table::NewFragment;
@@ -51,6 +51,22 @@ impl<'a> Selection<'a> {
     fn collect_excluded_rows(&self, logged: &LoggedBuild) -> Result<RowSet> {
         collect_discarded_rows(logged, self.select_job.number)
     }
+
+    /// Whether its schema may depend on one of the rows that are now `discarded`.
+    fn is_outdated(
+        &self,
+        import: &Import,
+        view: &BuildView<'_>,
+        discarded: &RowSet,
+    ) -> Result<bool> {
+        let mut rows = discarded.clone();
+        rows.remove_rows(&self.collect_excluded_rows(view.logged)?);
+        if rows.count_rows() == 0 {
+            return Ok(false);
+        }
+        let rounds = list_outputs(list_fragment_jobs(view.logged).chain([self.select_job]));
+        get_import_planner(view.options)?.may_change_selection(&import.base.schema, &rounds, &rows)
+    }
 }
 
 /// Returns the round that must precede the commit of `import`, if any. All jobs are complete, and have
@@ -62,6 +78,7 @@ pub(crate) fn plan_selection(import: &Import, view: &BuildView<'_>) -> Result<Op
     match Selection::find_last(logged) {
         None if excluded.count_rows() == 0 => return Ok(None),
         None => {}
+        Some(selection) if selection.is_outdated(import, view, &excluded)? => {}
         Some(selection) if selection.rewrite_job.is_none() => {
             excluded = selection.collect_excluded_rows(logged)?;
             jobs.push(selection.select_job);

@@ -3,7 +3,7 @@
 //! A wider type changes how stored values are read, such as a date as a timestamp. So a write that would
 //! change the schema first finds the rows that another of its rows supersedes, that `if_greater` skips,
 //! or whose key an update does not find. If the other rows need another schema, it writes only them. It
-//! starts over if a concurrent commit makes an excluded row apply.
+//! starts over if a concurrent commit makes an excluded row apply, or supersedes another.
 
 use std::sync::Arc;
 

@@ -12,7 +12,8 @@
 //! update reads a row | another update of it commits  | the merged row would undo that one
 //! ```
 //!
-//! A small update then starts over. A large one commits the discarded rows as deleted.
+//! A small update then starts over. A large one commits the discarded rows as deleted. An edit that would
+//! change the schema starts over whenever one of its rows no longer applies, since that row may be the cause.
 
 use std::sync::Arc;
 
@@ -57,7 +58,30 @@ struct Effect {
     compared_rows: ComparedRows,
     /// The keys of the rows that the edit leaves out of its input.
     excluded_keys: Option<RequestKeys>,
+    /// For an upsert with `if_greater`, the `discarded_rows` when it chose its schema.
+    first_discarded_rows: Option<RowOffsets>,
     searches_keys: bool,
+}
+
+impl Effect {
+    /// Whether a commit after `latest` would change the table's schema.
+    fn widens_schema(&self, latest: &Manifest) -> bool {
+        let Some(rows) = &self.new_rows else {
+            return false;
+        };
+        !latest.schema.columns.is_empty()
+            && (latest.schema.merge_types(&rows.schema)).is_ok_and(|it| it != *latest.schema)
+    }
+
+    /// Whether `if_greater` skips a row of an upsert that applied when it chose its schema.
+    fn has_newly_skipped_rows(&self) -> bool {
+        self.first_discarded_rows.as_ref().is_some_and(|first| {
+            let mut discarded = self.discarded_rows.iter();
+            discarded.any(|(position, offsets)| {
+                (first.get(position)).is_none_or(|first| !offsets.is_subset(first))
+            })
+        })
+    }
 }
 
 impl WriteTransaction<'_> {
@@ -137,11 +161,19 @@ impl WriteTransaction<'_> {
             manifest = latest;
             self.evaluate_edit(&mut edit, &mut effect, &manifest, first_id)
                 .await?;
+            if let Edit::Upsert(_, _, upsert) = &mut edit
+                && effect.has_newly_skipped_rows()
+                && effect.widens_schema(&manifest)
+            {
+                (*upsert, effect) = (None, Effect::default());
+                self.evaluate_edit(&mut edit, &mut effect, &manifest, 0)
+                    .await?;
+            }
         }
     }
 
-    /// Whether `effect` is that of a small update with a merged row that `latest` makes obsolete.
-    /// Starting over avoids storing that row.
+    /// Whether `effect` is that of a small or widening update with a merged row that `latest` makes
+    /// obsolete. Starting over avoids storing that row.
     async fn should_restart_update(
         &self,
         effect: &mut Effect,
@@ -149,7 +181,8 @@ impl WriteTransaction<'_> {
     ) -> Result<bool> {
         let fragments = effect.new_rows.iter().flat_map(|rows| &rows.fragments);
         let merged_bytes: u64 = fragments.flat_map(|fragment| &fragment.column_bytes).sum();
-        if effect.source_rows.is_empty() || merged_bytes > MAX_RESTART_BYTES {
+        let keeps_obsolete_rows = merged_bytes > MAX_RESTART_BYTES && !effect.widens_schema(latest);
+        if effect.source_rows.is_empty() || keeps_obsolete_rows {
             return Ok(false);
         }
         self.retain_live_rows(latest, &mut effect.matches).await?;
@@ -287,6 +320,7 @@ impl WriteTransaction<'_> {
                 remove_segments(rows, position);
             }
         }
+        (effect.first_discarded_rows).get_or_insert_with(|| effect.discarded_rows.clone());
         (effect.compared_rows, effect.matches) = (compared, MatchedRows::default());
         Ok(replaced_rows)
     }

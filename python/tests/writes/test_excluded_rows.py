@@ -114,6 +114,24 @@ def test_excluded_row_applies_if_a_concurrent_write_lowers_its_stored_row(
     assert prices == (["1.5", "3.0", "9.0"] if changed_key == 1 else ["2", "3", "9"])
 
 
+@pytest.mark.parametrize("method", ["upsert", "update"])
+@pytest.mark.parametrize("changed_key", [1, 3])
+def test_row_that_a_concurrent_write_supersedes_widens_no_column(testbed, method, changed_key):
+    table = testbed.start_coordinator().create_table(STORED_ROWS, auto_index=False)
+    node = testbed.start_query_node(store_proxy=True)
+    write = getattr(node.connect().open_table(table.name), method)
+    # A smaller update starts over after any change of its rows.
+    note = random.Random(1).randbytes(2 << 20).hex()
+    rows = [STORED_ROWS[0] | {"revision": 6, "price": 1.5}, NEWER_ROW | {"note": note}]
+    with node.store_proxy.hold_first_response("PUT", ".parquet") as is_held:
+        result = testbed.start_thread(write, rows, if_greater="revision")
+        assert is_held.wait(120)
+        table.update([{"id": changed_key, "revision": 9}])
+    assert result.result()["row_count"] == 1
+    prices = [row["price"] for row in read_rows(node.connect().open_table(table.name))]
+    assert prices == (["2", "3", "9"] if changed_key == 1 else ["1.5", "3.0", "4.0"])
+
+
 @pytest.mark.parametrize("suffix", [".csv", ".jsonl", ".parquet"])
 def test_superseded_row_of_an_upsert_changes_no_stored_value(cluster, table, tmp_path, suffix):
     table.add(STORED_ROWS)
@@ -209,6 +227,58 @@ def test_import_follows_a_write_during_its_rewrite(testbed, change, expected_pri
     assert [row["price"] for row in read_rows(table)] == expected_prices
     assert table.count_rows("price = 9") == sum(float(price) == 9 for price in expected_prices)
     assert table.verify()["ok"]
+
+
+def run_overtaken_import(testbed, objects, superseded_key):
+    """Return the table and the status of an import, during whose selection a greater row commits."""
+    testbed.start_coordinator()
+    node = testbed.start_query_node()
+    worker = testbed.start_worker(store_proxy=True)
+    table = node.create_table(STORED_ROWS, ScalarIndex("price"))
+    write_objects(testbed, *objects)
+    jobs, is_selecting, has_changed = [], threading.Event(), threading.Event()
+
+    def hold_selection(request):
+        if "select" in list_stages(wait_for("the import", lambda: jobs)[0].status()):
+            is_selecting.set()
+            has_changed.wait()
+        return request.forward()
+
+    worker.store_proxy.intercept_requests("GET", "incoming", hold_selection)
+    jobs.append(table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision"))
+    try:
+        wait_for("the selection", is_selecting.is_set, 300)
+        table.upsert([STORED_ROWS[0] | {"id": superseded_key, "revision": 9}])
+    finally:
+        has_changed.set()
+    return table, jobs[0].wait()
+
+
+@pytest.mark.parametrize("skipped_note", [None, 7])
+def test_row_that_a_write_supersedes_during_an_import_widens_no_column(testbed, skipped_note):
+    # With a note, the first selection leads to a rewrite.
+    skipped_row = STORED_ROWS[1] | {"revision": 1, "note": skipped_note}
+    rows = [STORED_ROWS[0] | {"revision": 6, "price": 1.5}, skipped_row, NEWER_ROW]
+    table, status = run_overtaken_import(testbed, [rows], superseded_key=1)
+    assert status["discarded_row_count"] == 2
+    expected = [STORED_ROWS[0] | {"revision": 9}, STORED_ROWS[1], NEWER_ROW]
+    assert read_rows(table) == format_rows(expected)
+    assert table.count_rows("price = 9") == 1
+    assert table.verify()["ok"]
+
+
+def test_import_selects_once_if_a_task_without_superseded_rows_widens_the_column(testbed):
+    generator = random.Random(0)
+    # Objects of over 32 MiB together have a task each.
+    large_rows = [
+        NEWER_ROW | {"id": key, "price": 1.5, "note": generator.randbytes(1 << 18).hex()}
+        for key in range(10, 90)
+    ]
+    rows = [NEWER_ROW | {"price": 1.5, "note": "a"}, NEWER_ROW | {"id": 2, "revision": 1}]
+    table, status = run_overtaken_import(testbed, [large_rows, rows], superseded_key=3)
+    task_counts = {stage["name"]: stage["task_count"] for stage in status["stages"]}
+    assert task_counts["select"] == task_counts["import"] > 1
+    assert [row["price"] for row in read_rows(table, 4)] == ["2.0", "3.0", "2.0", "1.5"]
 
 
 @pytest.mark.parametrize(("stored_price", "field"), [(None, "NaN"), (2, "NaN"), (2, "1e3")])

@@ -30,6 +30,10 @@ impl ExcludedRows {
         Self(indexes)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns `part` of `input` without its excluded rows. It is called for each part, in order.
     pub fn select_next_part(&mut self, input: &Input, part: &InputPart) -> Result<Input> {
         if self.0.is_empty() {

@@ -170,6 +170,28 @@ impl ImportPlanner for ParquetImportPlanner {
         )))
     }
 
+    /// Only if the tasks without any of `rows` do not require the selected schema by themselves. So writes
+    /// that keep superseding some rows of a large source cause no further round.
+    fn may_change_selection(
+        &self,
+        table_schema: &Schema,
+        rounds: &[RoundOutputs],
+        rows: &RowSet,
+    ) -> Result<bool> {
+        let inspections = decode_outputs(rounds, INSPECT_ROUND)?;
+        let widened = choose_schema(table_schema, &decode_source(rounds)?, &inspections)?;
+        let (written, mut next_id) = (decode_outputs::<WrittenRows>(rounds, IMPORT_ROUND)?, 0);
+        let selections = decode_outputs::<Vec<Schema>>(rounds, SELECTION_ROUND)?;
+        let mut unchanged = Vec::new();
+        for (written, schemas) in written.iter().zip(selections) {
+            if ExcludedRows::from_fragments(rows, &written.fragments, &mut next_id).is_empty() {
+                unchanged.extend(schemas);
+            }
+        }
+        let selected = select_schema(table_schema, &widened, rounds)?;
+        Ok(merge_selections(table_schema, &widened, &unchanged) != selected)
+    }
+
     fn list_missing_columns(
         &self,
         request: &ImportRequest,
@@ -325,14 +347,19 @@ fn choose_schema(
     Ok(schema)
 }
 
-/// Returns `table_schema`, widened as the selection among `rounds` requires. A column on which its parts
-/// disagree has its type in `widened`, which holds all rows.
+/// Returns `table_schema`, widened as the selection among `rounds` requires.
 fn select_schema(
     table_schema: &Schema,
     widened: &Schema,
     rounds: &[RoundOutputs],
 ) -> Result<Schema> {
     let selected = decode_outputs::<Vec<Schema>>(rounds, SELECTION_ROUND)?.concat();
+    Ok(merge_selections(table_schema, widened, &selected))
+}
+
+/// Returns `table_schema`, widened to each of `selected`. A column on which they disagree has its type in
+/// `widened`, which holds all rows.
+fn merge_selections(table_schema: &Schema, widened: &Schema, selected: &[Schema]) -> Schema {
     let mut schema = table_schema.clone();
     for (index, column) in schema.columns.iter_mut().enumerate() {
         let merged = (selected.iter()).try_fold(column.clone(), |merged, it| {
@@ -340,7 +367,7 @@ fn select_schema(
         });
         *column = merged.unwrap_or_else(|| widened.columns[index].clone());
     }
-    Ok(schema)
+    schema
 }
 
 fn compute_extra_buffer_bytes(parts: &[(SourceFile, InputPart)], task_memory_bytes: u64) -> u64 {

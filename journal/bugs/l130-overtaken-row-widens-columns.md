@@ -1,0 +1,13 @@
+# L130: A row that a concurrent write supersedes still widens its columns
+
+Found by an independent test by a model, in the fix of L118.
+
+**Symptom.** An upsert or an upserting import with `if_greater` returned `row_count` 0, yet stored dates became timestamps. A greater row of its key had committed after its comparison. An update of over 1 MiB did the same.
+
+**Cause.** The schema was chosen again if an excluded row began to apply, but not if an applied row no longer did.
+
+**Fix.** A request that would change the latest schema starts over when one of its rows no longer applies. An import repeats its round `select`, unless the tasks without such a row require the same schema by themselves. Without that exception, writers that keep superseding a few rows would make a large import read its source in each catch-up, until it failed.
+
+**Tests.** `test_row_that_a_concurrent_write_supersedes_widens_no_column`, `test_row_that_a_write_supersedes_during_an_import_widens_no_column`, and `test_import_selects_once_if_a_task_without_superseded_rows_widens_the_column`, which guards the exception.
+
+**Cost.** Such a request is written again, and other writers can wait for that, as after a restore. A write that keeps the schema does no further work.
