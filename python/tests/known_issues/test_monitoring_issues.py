@@ -1,11 +1,16 @@
 """Open bugs of what monitoring reports."""
 
-from query_tier import test_query_log
+from harness import create_products, wait_for
+from query_tier.test_query_log import sum_history
 
 from . import mark_known_issue
 
 
-@mark_known_issue("A111: only a coordinator counts the queries that it could not forward")
-def test_history_of_a_query_node_counts_queries_that_were_not_forwarded(testbed):
+@mark_known_issue("A111: the history of a query node ends with its process", strict=True)
+def test_history_has_the_queries_of_a_restarted_node(testbed):
     node = testbed.start_cluster()
-    test_query_log.check_unanswered_queries(testbed.coordinator, node, node)
+    node.create_table(create_products(0, 10))
+    node.send_query(limit=1).require_success()
+    wait_for("a complete interval", lambda: sum_history(testbed.coordinator, "query_count"))
+    node.restart()
+    assert sum_history(testbed.coordinator, "query_count") > 0

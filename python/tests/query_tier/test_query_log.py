@@ -122,22 +122,25 @@ def test_parts_of_a_query_add_up_to_its_duration_in_the_log_and_the_metrics(test
     assert task_seconds == pytest.approx(parts_ms["compute"] / 1000)
 
 
-def check_unanswered_queries(coordinator, node, reporting_node):
-    """Assert that `reporting_node` counts the queries that fail while `node` is paused."""
-    node.create_table(create_products(0, 10))
-    coordinator.send_query(limit=1).require_success()
-    node.pause()
-    statuses = [coordinator.send_query(limit=1, timeout_ms=500).status for _ in range(5)]
-    node.resume()
-    require_condition(statuses == [503] * 5, f"five failures, got {statuses}")
-
-    def count_failures():
-        intervals = reporting_node.get_body("/v1/cluster/queries")["intervals"]
-        return sum(interval["failed_count"] for interval in intervals)
-
-    assert poll_until(lambda: count_failures() == 5, 12)
+def sum_history(node, field):
+    return sum(interval[field] for interval in node.get_body("/v1/cluster/queries")["intervals"])
 
 
 def test_history_counts_queries_that_the_coordinator_could_not_forward(testbed):
-    node = testbed.start_cluster()
-    check_unanswered_queries(testbed.coordinator, node, testbed.coordinator)
+    node, leader = testbed.start_cluster(), testbed.coordinator
+    other_node, standby = testbed.start_query_node(), testbed.start_coordinator()
+    node.create_table(create_products(0, 10))
+    for coordinator in (leader, standby):
+        coordinator.send_query(limit=1).require_success()
+    node.pause()
+    other_node.pause()
+    statuses = [
+        it.send_query(limit=1, timeout_ms=500).status for it in [leader] * 2 + [standby] * 3
+    ]
+    node.resume()
+    other_node.resume()
+    require_condition(statuses == [503] * 5, f"five failures, got {statuses}")
+
+    # Each query counts once, although several nodes have a copy of each coordinator's history.
+    nodes = (node, other_node, leader, standby)
+    assert poll_until(lambda: [sum_history(it, "failed_count") for it in nodes] == [5] * 4, 30)

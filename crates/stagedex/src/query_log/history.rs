@@ -1,9 +1,11 @@
 //! The counts and durations of a node's recent queries, and their sum over nodes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stagedex_core::{Environment, SystemEnvironment};
 
 use crate::api::{ErrorCode, QueryHistory, QueryInterval};
 
@@ -23,6 +25,9 @@ struct IntervalCounts {
 /// Intervals by their index since the Unix epoch. The wall clock only aligns the nodes' plots.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct NodeHistory {
+    /// Random. Of the copies with one `id`, the latest has the highest `query_count`.
+    id: u64,
+    query_count: u64,
     start_index: u64,
     intervals: BTreeMap<u64, IntervalCounts>,
 }
@@ -34,9 +39,17 @@ fn compute_index(unix_time: Duration) -> u64 {
 impl NodeHistory {
     pub fn new(unix_time: Duration) -> Self {
         Self {
+            id: SystemEnvironment.generate_random(),
+            query_count: 0,
             start_index: compute_index(unix_time),
             intervals: BTreeMap::new(),
         }
+    }
+
+    /// Whether any of its queries is recent enough for the plots at `unix_time`.
+    pub fn is_recent(&self, unix_time: Duration) -> bool {
+        let mut indexes = self.intervals.keys();
+        indexes.any(|index| index.abs_diff(compute_index(unix_time)) <= MAX_INTERVAL_COUNT)
     }
 
     pub fn record_query(
@@ -51,6 +64,7 @@ impl NodeHistory {
             self.intervals
                 .retain(|other, _| other.abs_diff(index) <= MAX_INTERVAL_COUNT);
         }
+        self.query_count += 1;
         let counts = self.intervals.entry(index).or_default();
         match code {
             None | Some(Unavailable | DamagedFile | Internal) => {
@@ -65,6 +79,12 @@ impl NodeHistory {
             Some(_) => counts.client_error_count += 1,
         }
     }
+}
+
+/// Keeps only the latest copy of each of `histories`.
+pub(crate) fn remove_older_copies(histories: &mut Vec<NodeHistory>) {
+    histories.sort_by_key(|history| (history.id, Reverse(history.query_count)));
+    histories.dedup_by_key(|history| history.id);
 }
 
 /// Sums the intervals of `histories` that are complete at `unix_time`.

@@ -10,7 +10,7 @@ use stagedex_core::{Environment, SystemEnvironment};
 use stagedex_search::SharedProfile;
 use stagedex_table::validate_table_name;
 
-pub(crate) use self::history::{NodeHistory, merge_histories};
+pub(crate) use self::history::{NodeHistory, merge_histories, remove_older_copies};
 use crate::api::{ErrorCode, ErrorDetail};
 
 /// For each error code, so that a flood of one error hides neither other errors nor slow queries.
@@ -42,6 +42,8 @@ pub(crate) struct QueryLog {
     slow_query_time: Duration,
     rate_limits: Mutex<HashMap<Option<ErrorCode>, RateLimit>>,
     history: Mutex<NodeHistory>,
+    /// The copies that coordinators have sent, of the queries that they could not forward.
+    received_histories: Mutex<Vec<NodeHistory>>,
 }
 
 impl QueryLog {
@@ -50,6 +52,7 @@ impl QueryLog {
             slow_query_time,
             rate_limits: Mutex::default(),
             history: Mutex::new(NodeHistory::new(SystemEnvironment.get_unix_time())),
+            received_histories: Mutex::default(),
         }
     }
 
@@ -65,8 +68,13 @@ impl QueryLog {
         }
     }
 
-    pub fn get_history(&self) -> NodeHistory {
-        self.history.lock().clone()
+    /// Keeps `received`, and returns all recent histories, including this node's.
+    pub fn exchange_histories(&self, received: Option<NodeHistory>) -> Vec<NodeHistory> {
+        let (mut histories, own) = (self.received_histories.lock(), self.history.lock().clone());
+        histories.extend(received);
+        histories.retain(|history| history.is_recent(SystemEnvironment.get_unix_time()));
+        remove_older_copies(&mut histories);
+        histories.iter().cloned().chain([own]).collect()
     }
 }
 

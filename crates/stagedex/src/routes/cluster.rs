@@ -11,8 +11,8 @@ use crate::api::{
     ShardDescription, ShardLoadState,
 };
 use crate::http::{ApiResult, JsonBody};
-use crate::query_log::merge_histories;
-use crate::transport::{LeaderRequest, fetch_query_history};
+use crate::query_log::{merge_histories, remove_older_copies};
+use crate::transport::{LeaderRequest, exchange_histories};
 
 pub(super) fn create_routes() -> NodeRouter {
     NodeRouter::new()
@@ -53,19 +53,20 @@ async fn get_query_history(node: NodeState) -> ApiResult<Json<QueryHistory>> {
     let unix_time = node.store.environment().get_unix_time();
     let results = join_all(
         urls.iter()
-            .map(|url| fetch_query_history(&node.client, url)),
+            .map(|url| exchange_histories(&node.client, url, None)),
     )
     .await;
     let (mut histories, mut unreachable_nodes) = (Vec::new(), list_urls(true));
     for (url, result) in urls.into_iter().zip(results) {
         match result {
-            Ok(history) => histories.push(history),
+            Ok(node_histories) => histories.extend(node_histories),
             Err(_) => unreachable_nodes.push(url),
         }
     }
     if let QueryService::Remote(forwarder) = &node.queries {
         histories.extend(forwarder.get_unanswered_history());
     }
+    remove_older_copies(&mut histories);
     Ok(Json(merge_histories(
         &histories,
         unreachable_nodes,

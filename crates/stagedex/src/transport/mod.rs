@@ -26,6 +26,7 @@ mod identity;
 mod leader;
 mod node_client;
 mod peer_socket;
+mod query_history;
 mod query_tier;
 mod verify_workers;
 mod websocket;
@@ -36,8 +37,9 @@ pub(crate) use identity::{delete_abandoned_challenges, protect_routes};
 pub use leader::LeaderClient;
 pub(crate) use leader::{LeaderRequest, create_leader_routes};
 pub use node_client::NodeClient;
+pub(crate) use query_history::exchange_histories;
 pub(crate) use query_tier::{
-    EncodedOutput, QueryForwarder, TierTransport, create_query_tier_routes, fetch_query_history,
+    EncodedOutput, QueryForwarder, TierTransport, create_query_tier_routes,
 };
 pub use worker_socket::WebSocketConnector;
 pub(crate) use worker_socket::create_worker_routes;

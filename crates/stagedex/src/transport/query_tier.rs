@@ -18,19 +18,18 @@ use stagedex_core::{Environment, Error, Result, SystemEnvironment, codec, memory
 use stagedex_query::{QueryEngine, QueryError};
 use stagedex_search::{OutputFormat, QueryOutput};
 use stagedex_tier::{Peers, Transport};
+use tokio::sync::watch;
 
 use super::checksum::append_checksum;
 use super::node_client::{decode_result, encode_result, read_message};
 use super::peer_socket::{MAX_CONTENT_BYTES, PEER_PATH, PeerSockets, accept_peer};
+use super::query_history::{HISTORY_PATH, answer_history_request, share_history};
 use super::{LeaderClient, NodeClient};
 use crate::api::{ErrorCode, QueryRequest, VerifyRequest, VerifyResponse};
 use crate::http::{ApiError, ApiResult, get_request_id};
 use crate::query_log::{NodeHistory, QueryLog};
 
 const FORWARD_PATH: &str = internal_path!("forward");
-const HISTORY_PATH: &str = internal_path!("query-history");
-
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A request is held in a buffer that has doubled, and with its task extracted.
 const REQUEST_COPY_COUNT: u64 = 3;
@@ -121,20 +120,6 @@ pub(crate) fn create_query_tier_routes(
         .with_state(engine)
 }
 
-pub(crate) async fn fetch_query_history(client: &NodeClient, url: &str) -> Result<NodeHistory> {
-    let request = client.call_route(url, HISTORY_PATH, Bytes::new());
-    let response = tokio::time::timeout(HISTORY_TIMEOUT, request).await;
-    codec::decode(&response.map_err(Error::unavailable)??)
-}
-
-async fn answer_history_request(
-    State(query_log): State<Arc<QueryLog>>,
-    body: Body,
-) -> ApiResult<Bytes> {
-    read_message(body).await?;
-    Ok(encode_result(Ok(codec::encode(&query_log.get_history()))))
-}
-
 async fn answer_large_request(State(engine): State<QueryEngine>, body: Body) -> ApiResult<Bytes> {
     let length = body.size_hint().lower();
     let answer =
@@ -198,21 +183,23 @@ pub(crate) struct QueryForwarder {
     pub peers: Arc<Peers>,
     client: NodeClient,
     /// The queries that failed without a response from any node. A node counts those that it answers.
-    unanswered_history: parking_lot::Mutex<Option<NodeHistory>>,
+    unanswered_history: watch::Sender<Option<NodeHistory>>,
 }
 
 impl QueryForwarder {
     pub fn new(peers: Arc<Peers>, client: NodeClient) -> Self {
+        let (unanswered_history, receiver) = watch::channel(None);
+        tokio::spawn(share_history(peers.clone(), client.clone(), receiver));
         Self {
             peers,
             client,
-            unanswered_history: Default::default(),
+            unanswered_history,
         }
     }
 
     /// Returns `None` if a node has answered every query.
     pub fn get_unanswered_history(&self) -> Option<NodeHistory> {
-        self.unanswered_history.lock().clone()
+        self.unanswered_history.borrow().clone()
     }
 
     pub async fn run_query(
@@ -235,16 +222,11 @@ impl QueryForwarder {
         let forward = self.forward_request(request, hedge_delay, &has_response);
         let result = tokio::time::timeout(timeout, forward).await;
         if !has_response.load(Ordering::Relaxed) {
-            let (unix_time, mut history) = (
-                SystemEnvironment.get_unix_time(),
-                self.unanswered_history.lock(),
-            );
-            let history = history.get_or_insert_with(|| NodeHistory::new(unix_time));
-            history.record_query(
-                unix_time,
-                start_time.elapsed(),
-                Some(ErrorCode::Unavailable),
-            );
+            let (unix_time, duration) = (SystemEnvironment.get_unix_time(), start_time.elapsed());
+            self.unanswered_history.send_modify(|history| {
+                let history = history.get_or_insert_with(|| NodeHistory::new(unix_time));
+                history.record_query(unix_time, duration, Some(ErrorCode::Unavailable));
+            });
         }
         let milliseconds = timeout.as_millis();
         result.map_err(|_| {
