@@ -13,6 +13,7 @@ mod carried_deletions;
 mod catch_up;
 mod catch_up_schedule;
 mod cleanup;
+mod cleanup_failures;
 mod commit;
 mod compaction;
 mod compaction_order;

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use stagedex_core::{ErrorKind, Result, codec};
 use stagedex_storage::Store;
 use stagedex_table::{
     LeaderEvent, OpenRequest, Operation, Outcome, Rejection, TableState, TransactionState,
-    TransactionStatus,
+    TransactionStatus, get_head_name,
 };
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::auto_index::{is_auto_index_due, is_key_lookup_merge_due};
-use crate::cleanup::clean_table;
+use crate::cleanup::{TableCleanup, clean_table};
 use crate::description::BuildDescription;
 use crate::erasure::is_overdue_compaction_due;
 use crate::fallback_worker::run_fallback_worker;
@@ -40,6 +41,7 @@ pub(crate) fn start_term(
     let (term, events) = Term::new(store, options, epoch);
     term.spawn(|term| follow_events(term, events));
     term.spawn(|term| async move { term.dispatcher.run_ticks().await });
+    term.spawn(|term| async move { term.cleanup_failures.store_changes(&term.store).await });
     term.spawn(maintain_tables);
     if let Some(executor) = term.options.fallback_executor.clone() {
         term.spawn(|term| run_fallback_worker(term, executor));
@@ -99,15 +101,22 @@ struct MaintenancePermits {
 /// Runs `work` once one of `permits` is free, and holds that for at most [`MAX_PERMIT_DURATION`].
 async fn run_with_permit<T>(term: &Term, permits: &Semaphore, work: impl Future<Output = T>) -> T {
     let permit = permits.acquire().await;
+    run_with_slow_action(term, work, || drop(permit)).await
+}
+
+/// Runs `work`, and calls `action` once that has taken [`MAX_PERMIT_DURATION`].
+async fn run_with_slow_action<T>(
+    term: &Term,
+    work: impl Future<Output = T>,
+    action: impl FnOnce(),
+) -> T {
     let mut work = pin!(work);
-    let output = term
-        .environment
-        .timeout(MAX_PERMIT_DURATION, &mut work)
-        .await;
-    drop(permit);
-    match output {
+    match (term.environment.timeout(MAX_PERMIT_DURATION, &mut work)).await {
         Some(output) => output,
-        None => work.await,
+        None => {
+            action();
+            work.await
+        }
     }
 }
 
@@ -118,9 +127,11 @@ async fn maintain_tables(term: Arc<Term>) -> Infallible {
         cleanup: Semaphore::new(MAX_CONCURRENT_TABLE_COUNT),
     });
     let mut known_paths = BTreeSet::new();
+    let mut loading = Some(term.cleanup_failures.load_record(&term.store));
     loop {
         let listing = retry_until_available(&term.environment, || term.leader.list_head_paths());
-        let listing = listing.await.inspect(|paths| term.record_head_paths(paths));
+        let (listing, _) = join(listing, OptionFuture::from(loading.take())).await;
+        let listing = listing.inspect(|paths| term.record_head_paths(paths));
         let head_paths = listing.unwrap_or_else(|error| {
             tracing::error!(%error, "cannot list the tables");
             Vec::new()
@@ -147,36 +158,55 @@ async fn maintain_table(
             None => Ok(false),
         }
     };
-    // Returns whether a wait for expiry began before the pass, and continues.
+    // Returns whether the pass is complete, and whether a wait for expiry began before it and continues.
     let run_pass = || async {
         match term.leader.read_table_name(&head_path).await {
             Ok(Some(table)) => {
                 let had_timer = has_expiry_timer(&term, &table);
-                let cleanup = clean_table(&term, table, false).await;
-                return had_timer
-                    && cleanup.result.is_ok()
-                    && has_expiry_timer(&term, &cleanup.table);
+                let TableCleanup { table, result } = clean_table(&term, table, false).await;
+                let is_waiting = had_timer && result.is_ok() && has_expiry_timer(&term, &table);
+                (result.is_ok_and(|it| it.undeleted_count == 0), is_waiting)
             }
-            Ok(None) => term.record_missing_head(&head_path),
-            Err(error) => tracing::warn!(head_path, %error, "a cleanup pass failed"),
+            Ok(None) => {
+                term.record_missing_head(&head_path);
+                (true, false)
+            }
+            Err(error) => {
+                tracing::warn!(head_path, %error, "a cleanup pass failed");
+                (false, false)
+            }
         }
-        false
     };
     let settings = &term.options.settings;
     // Only a pass stores the time that this leader has waited for expiry. So if it inherits a wait, its
     // first passes come early, or a series of short terms would never end that.
     let mut early_interval = MAX_FIRST_CLEANUP_INTERVAL.min(settings.pin_ttl / 4);
     let mut is_taken_over = false;
+    let mut cleanup_time = term.environment.get_unix_time();
     loop {
-        if !is_taken_over {
-            let attempt = || run_with_permit(&term, &permits.takeover, take_over_table());
-            match retry_until_available(&term.environment, attempt).await {
-                Ok(has_head) => is_taken_over = has_head,
-                Err(error) => tracing::error!(head_path, %error, "cannot take over a table"),
+        let (failures, unix_time) = (&term.cleanup_failures, term.environment.get_unix_time());
+        let record_failure = || failures.record_failure(get_head_name(&head_path), cleanup_time);
+        let maintenance = async {
+            if !is_taken_over {
+                let attempt = || run_with_permit(&term, &permits.takeover, take_over_table());
+                match retry_until_available(&term.environment, attempt).await {
+                    Ok(has_head) => is_taken_over = has_head,
+                    Err(error) => tracing::error!(head_path, %error, "cannot take over a table"),
+                }
             }
+            let start_time = term.environment.now();
+            (
+                start_time,
+                run_with_permit(&term, &permits.cleanup, run_pass()).await,
+            )
+        };
+        // The store retries for longer than a term may last, so a slow pass counts as failed until it ends.
+        let (start_time, (is_complete, is_waiting)) =
+            run_with_slow_action(&term, maintenance, record_failure).await;
+        match is_complete {
+            true => cleanup_time = unix_time,
+            false => record_failure(),
         }
-        let start_time = term.environment.now();
-        let is_waiting = run_with_permit(&term, &permits.cleanup, run_pass()).await;
         let mut interval = settings.cleanup_interval;
         if is_waiting {
             interval = interval.min(early_interval);

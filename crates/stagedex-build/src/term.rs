@@ -17,6 +17,7 @@ use stagedex_table::{
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
+use crate::cleanup_failures::CleanupFailures;
 use crate::dispatcher::Dispatcher;
 use crate::leader_lease::get_poll_interval;
 use crate::planning::check_index;
@@ -101,6 +102,7 @@ pub(crate) struct Term {
     /// By table, until when `auto_index` merges no key lookups, because that has failed. One damaged
     /// data file would otherwise stop the merges of all segments.
     pub key_lookup_retry_times: Mutex<BTreeMap<String, Duration>>,
+    pub cleanup_failures: CleanupFailures,
     registry: Mutex<Registry>,
 }
 
@@ -133,6 +135,7 @@ impl Term {
             ended: CancellationToken::new(),
             highest_epoch: AtomicU64::new(epoch),
             key_lookup_retry_times: Mutex::default(),
+            cleanup_failures: CleanupFailures::default(),
             registry: Mutex::default(),
         });
         (term, events)
@@ -214,6 +217,15 @@ impl Term {
     pub fn record_missing_head(&self, head_path: &str) {
         let registry = &mut *self.registry.lock();
         registry.unloaded_tables.remove(get_head_name(head_path));
+        self.cleanup_failures
+            .record_success(get_head_name(head_path));
+    }
+
+    /// `cleaned_at` is the start of the age for this term alone.
+    fn measure_orphan_age(&self, head_name: &str, cleaned_at: Duration) -> Duration {
+        let start_time = self.cleanup_failures.get_start_time(head_name);
+        let age = start_time.map(|time| self.environment.get_unix_time().saturating_sub(time));
+        (self.environment.now().saturating_sub(cleaned_at)).max(age.unwrap_or_default())
     }
 
     /// Returns the latest state of `table` that this term has seen.
@@ -242,6 +254,7 @@ impl Term {
         };
         let describe_table = |(name, entry): (&String, &TableEntry)| {
             let builds = self.leader.list_cached_builds(name).unwrap_or_default();
+            let head_path = TableLayout::new(name).get_head_path();
             TableStatistics {
                 name: name.clone(),
                 manifest: entry.state.manifest.clone(),
@@ -252,7 +265,8 @@ impl Term {
                     .collect(),
                 has_build_failed: has_last_failed(&builds, Operation::Build),
                 has_import_failed: has_last_failed(&builds, Operation::Import),
-                max_orphan_age: now.saturating_sub(entry.cleaned_at),
+                max_orphan_age: self
+                    .measure_orphan_age(get_head_name(&head_path), entry.cleaned_at),
                 undeleted_orphan_count: entry.undeleted_orphan_count,
             }
         };
@@ -265,7 +279,7 @@ impl Term {
                 build_idle_times: Vec::new(),
                 has_build_failed: None,
                 has_import_failed: None,
-                max_orphan_age: now.saturating_sub(*time),
+                max_orphan_age: self.measure_orphan_age(name, *time),
                 undeleted_orphan_count: 0,
             });
         let tables = registry
@@ -344,6 +358,11 @@ impl Term {
             if undeleted_count == 0 {
                 entry.cleaned_at = entry.cleaned_at.max(start_time);
             }
+        }
+        if undeleted_count == 0 {
+            let head_path = TableLayout::new(table).get_head_path();
+            self.cleanup_failures
+                .record_success(get_head_name(&head_path));
         }
     }
 }

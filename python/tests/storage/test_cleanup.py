@@ -1,5 +1,6 @@
 """Expiry, the size of the bucket, and the leader's metrics."""
 
+import re
 import signal
 import time
 
@@ -10,8 +11,10 @@ from harness import (
     run_concurrently,
     wait_for,
 )
+from harness.proxies import create_store_error
 from stagedex import TextIndex, VectorIndex
 
+FAILURES_KEY = "data/cluster/cleanup-failures"
 NO_RETENTION = ("--cleanup-interval=500ms", "--version-retention=0s")
 
 
@@ -169,3 +172,41 @@ def test_versions_of_a_long_history_are_listed_whole_or_in_pages(testbed):
         assert page["retained_count"] == 10_102
     for query in ["limit=0", "limit=10001", "before=3"]:
         assert send_request(query).status == 400
+
+
+def test_orphan_age_survives_a_leader_change_while_cleanup_fails(testbed):
+    coordinator = testbed.start_coordinator("--cleanup-interval=500ms", store_proxy=True)
+    coordinator.create_table([{"id": 1}])
+    denial = create_store_error(403, "AccessDenied")
+    coordinator.store_proxy.intercept_requests("GET", f"%2F{TABLE}%2F", lambda _: denial)
+    wait_for("failing passes", lambda: coordinator.sum_metric("orphan_age_seconds") >= 10)
+    restart_time = time.monotonic()
+    coordinator.restart(signal.SIGTERM)
+    age_seconds = wait_for("the metric", lambda: coordinator.sum_metric("orphan_age_seconds"))
+    assert age_seconds >= time.monotonic() - restart_time + 5
+
+    coordinator.store_proxy.clear_fault()
+    wait_for("a complete pass", lambda: coordinator.sum_metric("orphan_age_seconds") < 10)
+    wait_for("its record", lambda: TABLE.encode() not in testbed.read_object(FAILURES_KEY))
+
+
+def test_orphan_is_aborted_in_time_after_a_clock_step_and_a_leader_change(testbed):
+    timers = ("--orphan-timeout=10s", "--cleanup-interval=500ms")
+    coordinator = testbed.start_coordinator(*timers, store_proxy=True)
+
+    def list_future_timestamps(request):
+        reply = request.forward()
+        reply.body = re.sub(
+            rb"(?<=/keep-alive</Key><LastModified>)\d{4}",
+            lambda year: b"%d" % (int(year[0]) + 1),
+            reply.body,
+        )
+        return reply
+
+    coordinator.store_proxy.intercept_requests("GET", f"%2F{TABLE}%2F", list_future_timestamps)
+    coordinator.create_table()
+    path = coordinator.open_append([{"id": 1}])
+    time.sleep(8)
+    coordinator.restart(signal.SIGTERM)
+    time.sleep(7)
+    assert coordinator.send_post(f"{path}/commit", {"part_count": 1}).status == 409

@@ -99,6 +99,22 @@ impl ObjectAges {
     /// Whether this leader has seen the object for `age`, or the store's clock shows that age. An object
     /// that the listing missed counts as new.
     pub async fn is_older(&self, store: &Store, path: &str, age: Duration) -> Result<bool> {
+        self.check_age(store, path, age, false).await
+    }
+
+    /// Like [`Self::is_older`], but also true if the store's clock cannot tell, because it has stepped
+    /// back to more than `age` before the object's timestamp. It must decide no deletion.
+    pub async fn may_be_older(&self, store: &Store, path: &str, age: Duration) -> Result<bool> {
+        self.check_age(store, path, age, true).await
+    }
+
+    async fn check_age(
+        &self,
+        store: &Store,
+        path: &str,
+        age: Duration,
+        is_old_after_step: bool,
+    ) -> Result<bool> {
         let Some(object) = self.objects.get(path).filter(|_| !age.is_zero()) else {
             return Ok(age.is_zero());
         };
@@ -107,7 +123,11 @@ impl ObjectAges {
         }
         let is_old = async |modified_time| {
             let store_time = store.get_store_time(path).await?;
-            Result::Ok(has_elapsed(modified_time, modified_time, store_time, age))
+            let has_stepped_back = store_time.saturating_add(age) < modified_time;
+            Result::Ok(
+                has_elapsed(modified_time, modified_time, store_time, age)
+                    || (is_old_after_step && has_stepped_back),
+            )
         };
         if !is_old(object.modified_time).await? {
             return Ok(false);

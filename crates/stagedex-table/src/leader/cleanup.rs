@@ -321,8 +321,9 @@ impl Planner<'_> {
             .into_iter()
             .map(|(id, path)| async move {
                 // The keep-alive is read only if its timestamp is old.
+                let store = &self.table.metadata.store;
                 let mut is_unresponsive =
-                    self.is_older(&path, Duration::ZERO, stored_timeout).await?;
+                    self.ages.may_be_older(store, &path, stored_timeout).await?;
                 if is_unresponsive && !self.ages.was_listed_for(&path, stored_timeout) {
                     let write_time = read_write_time(&self.table.metadata, &path).await?;
                     is_unresponsive = self
