@@ -48,7 +48,7 @@ A purge does not wait for it, since it can stay staged for 30 days. Each job of 
 `purge_version` of its plan. A job from before a purge that covers an absent fragment adds no segment, and a
 catch-up indexes its rows with the same model. The head's `compacted_fragments` would miss the file that was
 deleted whole. Queries of the build wait meanwhile; dropping the segments from their view would have scanned
-most of the table.
+most of the table. The model of a vector index keeps the centroids that were trained with the purged rows.
 
 If the build is published during the purge, the later commit of the two is stale, and its driver plans a further
 round: the purge adopts the new index, or the build indexes the moved rows. Making one wait for the other would

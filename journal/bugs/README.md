@@ -110,6 +110,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
 | L122 | A `replace` lowers a row of a repeated key | Fixed | [1](l122-replace-lowers-a-repeated-key.md) |
 | L123 | An upsert keeps `day=-10` over `day=-9` | Fixed | [1](l123-negative-partitions-apply-by-magnitude.md) |
+| L130 | A row that a concurrent write supersedes widens its columns | Fixed | [1](l130-overtaken-row-widens-columns.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
@@ -367,7 +368,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | K6 | The loss of a log's last record is not detected | Intended | [1](k6-lost-last-log-record.md) |
 | K13 | A failover reaches a partly loaded replica; a slow node keeps its shards | Fixed | [1](k13-failover-to-partly-loaded-replica.md), [2](../node-health.md) |
 | K19 | The leader holds a table's whole archive | Open | [1](k19-archive-in-memory.md) |
-| K20 | Leader changes and clock steps delay cleanup and alerts | Partly fixed | [1](k20-timers-across-leaders.md), [2](../table-repair.md) |
+| K20 | Leader changes and clock steps delay cleanup and alerts | Fixed | [1](k20-timers-across-leaders.md), [2](../table-repair.md) |
 | K21 | No tier has served 2 billion rows at 5,000 queries a second | Open | [1](k21-scale-not-reached.md) |
 | K22 | Three query tests fail now and then | Fixed | [1](k22-flaky-query-tests.md), [2](k22-shared-block-not-cached.md) |
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
