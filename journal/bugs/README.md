@@ -299,6 +299,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H128 | A commit waits for late and repeated filter codes | Fixed | [1](h128-filter-codes-after-the-last-task.md) |
 | H130 | The upgrade fails open imports with a decoding error | They fail with their remedy | [1](h130-upgrade-fails-open-imports.md) |
 | H131 | `verify` starts over after an outage | Fixed | [1](h131-verify-starts-over.md) |
+| H140 | A summary that cannot be stored stops cleanup | Fixed | [1](h140-summary-blocks-cleanup.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |

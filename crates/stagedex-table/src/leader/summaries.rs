@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ const SPAN_LENGTH: u64 = 1024;
 /// A pass sweeps the objects of at most this many spans, because it holds their paths.
 const MAX_SWEPT_SPAN_COUNT: usize = 64;
 const MAX_CONCURRENT_READS: usize = 32;
+/// A full store refuses every summary, and the pass that frees space waits this long for each.
+const WRITE_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of an entry in a stored summary is at least this, since hashes do not compress.
 const MIN_ENTRY_BYTES: u64 = 8;
 const TYPICAL_ENTRY_COUNT: u64 = 16 * SPAN_LENGTH;
@@ -281,7 +284,7 @@ impl<'a> Summaries<'a> {
         Ok(summary.filter(|summary| summary.id == id))
     }
 
-    /// Also stores it, unless the pass is a dry run.
+    /// Also tries to store it, unless the pass is a dry run.
     async fn create_summary(&mut self, snapshot: &Snapshot, span: Span) -> Result<Summary> {
         let head = &*snapshot.stored.head;
         let (id, first_serial) = (span.id, span.first_serial);
@@ -297,22 +300,25 @@ impl<'a> Summaries<'a> {
             id: SummaryId { first_serial, ..id },
             entries: entries.into_iter().collect(),
         };
-        if !self.is_dry_run {
-            let (path, payload) = (
-                summary.id.get_path(self.metadata),
-                Payload::encode(&summary),
-            );
-            let size_bytes = payload.bytes.len() as u64;
-            self.metadata.store.put_payload(&path, payload).await?;
-            if summary.id != id {
-                self.metadata
-                    .store
-                    .delete(&[id.get_path(self.metadata)])
-                    .await?;
-                self.stored.remove(&id);
-            }
-            self.stored.insert(summary.id, size_bytes);
+        if !self.is_dry_run
+            && let Err(error) = self.store_summary(&summary, id).await
+        {
+            tracing::warn!(table = %self.metadata.table, %error, "cannot store a summary");
         }
         Ok(summary)
+    }
+
+    /// `replaced_id` is that of `summary`, or of a damaged one of the same span.
+    async fn store_summary(&mut self, summary: &Summary, replaced_id: SummaryId) -> Result<()> {
+        let store = self.metadata.store.with_retry_timeout(WRITE_RETRY_TIMEOUT);
+        let (path, payload) = (summary.id.get_path(self.metadata), Payload::encode(summary));
+        let size_bytes = payload.bytes.len() as u64;
+        store.put_payload(&path, payload).await?;
+        if summary.id != replaced_id {
+            store.delete(&[replaced_id.get_path(self.metadata)]).await?;
+            self.stored.remove(&replaced_id);
+        }
+        self.stored.insert(summary.id, size_bytes);
+        Ok(())
     }
 }

@@ -814,3 +814,34 @@ fn stripes_are_retained_as_long_as_their_file() {
         assert_eq!(list_existence(), [false; 4]);
     });
 }
+
+#[test]
+fn pass_deletes_garbage_while_the_store_refuses_its_summaries() {
+    run_scenario(async |cluster| {
+        cluster.append_keys(0..1100).await;
+        let id = cluster.open_transaction(Operation::Append).await.id;
+        let orphan = cluster.write_file(id).await;
+        let rejection = Rejection::Aborted("test".into());
+        let abort = cluster
+            .client
+            .abort(TABLE, id, rejection, Default::default());
+        abort.await.unwrap();
+        let objects = cluster.simulation.object_store();
+        let refusal = objects.add_persistent_rule(Fault::Fail, |request| {
+            request.operation == StoreOperation::Put && request.path().contains("/references/")
+        });
+        let has_summary = || {
+            cluster
+                .list_paths()
+                .iter()
+                .any(|it| it.contains("/references/"))
+        };
+        let pass = cluster.get_coordinator().spawn_cleanup(false).await;
+        pass.unwrap().unwrap();
+        assert!(!cluster.has_object(&orphan.path) && !has_summary());
+        cluster.check_retained_versions().await;
+        refusal.disable();
+        cluster.run_cleanup().await;
+        assert!(has_summary());
+    });
+}
