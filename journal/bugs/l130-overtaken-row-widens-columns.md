@@ -11,3 +11,11 @@ Found by an independent test by a model, in the fix of L118.
 **Tests.** `test_row_that_a_concurrent_write_supersedes_widens_no_column`, `test_row_that_a_write_supersedes_during_an_import_widens_no_column`, and `test_import_selects_once_if_a_task_without_superseded_rows_widens_the_column`, which guards the exception.
 
 **Cost.** Such a request is written again, and other writers can wait for that, as after a restore. A write that keeps the schema does no further work.
+
+In one run each, 1.2 million rows widened a column while four writers superseded random keys. The build with the fix was a development build, and the earlier one a release build.
+
+| Before; after | Duration, s | Slowest other write, s |
+| --- | --- | --- |
+| Upsert | 7.9; 15.2 | 0.4; 3.0 |
+| Update | 3.8; 12.2 | 0.3; 3.2 |
+| Import | 9.2; 10.8 | 0.9; 1.3 |

@@ -9,6 +9,6 @@ Found by an independent test by a model. A second one found the other symptoms, 
 | A staged build kept the purged rows in the bucket until it ended, for up to 30 days. | It holds every version since its base, and its segments and log have their values. | It [ends when those versions are due to expire](../erasure.md#what-a-staged-build-holds). |
 | A whole restore across two `replace`s started a compaction. | It kept the latest `twice_kept_end_id`, which is above all restored fragments. | It takes the marks of replacements from its source. |
 
-**Tests.** `test_staged_build_survives_a_purge_of_another_index`, `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict, `purge_and_publication_both_commit_in_any_order`, and the last three of `test_erasure.py`.
+**Tests.** `test_staged_build_survives_a_purge_of_another_index`, `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict, `purge_and_publication_both_commit_in_any_order`, and the last three of `test_erasure.py`. Of 60 publications at random times during purges, beside appends, all committed, and so did the purges.
 
 **Cost.** A build or import that is still staged `--version-retention` after a purge ends in `conflict`. With the default retention and timeout, none is. A purge takes longer by the index that it adopts. The head has the optional field `first_purges`.
