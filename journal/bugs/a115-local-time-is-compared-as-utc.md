@@ -10,4 +10,6 @@ Found by an independent test by a model.
 
 **Test.** The case `us` of `test_time_without_a_zone_is_not_compared_with_a_zone_other_than_utc` failed without the fix.
 
+The first fix also refused aliases of UTC, such as `Zulu`, which an independent test by a model found: `test_time_without_a_zone_is_compared_with_each_name_of_utc`.
+
 **Cost.** Such a filter gets 400, also if its column without a zone does hold UTC. The manual of 0.5.0 did not define it.

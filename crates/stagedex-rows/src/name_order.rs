@@ -60,9 +60,12 @@ pub fn is_order_unambiguous(earlier: &Path, later: &Path) -> bool {
 /// which then precedes `day=-9`. In any other name, a hyphen is no sign.
 fn encode_negative_partitions(path: &Path) -> String {
     let encode_segment = |segment: &str| {
-        let (name, digits) = segment.split_once("=-")?;
-        let magnitude: u64 = digits.parse().ok()?;
-        Some(format!("{name}=-{:020}", u64::MAX - magnitude))
+        let (name, number) = segment.split_once("=-")?;
+        let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+        let complement_digit = |it: char| char::from_digit(9 - it.to_digit(10)?, 10);
+        let digits = format!("{whole:0>20}{fraction:0<20}");
+        let complement: Option<String> = digits.chars().map(complement_digit).collect();
+        Some(format!("{name}=-{}", complement?))
     };
     let text = path.to_string_lossy();
     let segments = text.split('/');

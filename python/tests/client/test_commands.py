@@ -207,6 +207,15 @@ def test_negative_partitions_apply_by_value(table, tmp_path, run_command, days, 
     assert read_values(table, "revision") == [len(names) - 1]
 
 
+def test_negative_fractions_of_partitions_apply_by_value(table, tmp_path, run_command):
+    values = ["-10.0", "-2", "-1.5", "-1.25", "-1.0", "0.5"]
+    write_revisions(tmp_path / "changes", [f"offset={value}/rows" for value in values])
+    for value in reversed(values):
+        run_command("upsert", table.name, "changes").check_returncode()
+        assert read_values(table, "revision") == [values.index(value)]
+        (tmp_path / f"changes/offset={value}/rows.jsonl").unlink()
+
+
 def test_upsert_refuses_a_glob_that_puts_10_before_2(table, tmp_path, run_command):
     names = sorted(path.name for path in write_revisions(tmp_path, ORDERED_NAMES[0]))
     assert "day-11.jsonl precedes day-2.jsonl" in run_command("upsert", table.name, *names).stderr

@@ -358,9 +358,9 @@ def test_json_takes_any_17_digits_of_a_float(table, write_csv):
         (["2024-01-31 12:00:00", "2024-02-01 12:00:00", "2024-02-30x"], "2024-02-30x"),
         *(([date], date) for date in ["31.01.2024", "1/31/24 9:30", "4-Mar-24", "Mar 4, 2024"]),
         (["01.02.2024", "31.01.2024"], "01.02.2024"),
-        (["01.02.24", "31.01.24", "N/A"], "01.02.24"),
+        (["01.02.24", "31.01.24", "01.03.2024"], "01.02.24"),
         (["31.01.24 12:30", "31.01.24 12:45", "A1"], "31.01.24 12:30"),
-        *(([date], date) for date in ["01.02.2024", "1. 2. 2024", "01-31-24", "2024.01.31"]),
+        *(([date], date) for date in ["01.02.2024", "1. 2. 2024"]),
         *(([date], date) for date in ["31/Jan/2024", "January 31st, 2024", "2024年1月31日"]),
         *(([date], date) for date in ["Wed, 31 Jan 2024 12:00:00 GMT", "Friday, March 1, 2024"]),
     ],
@@ -404,7 +404,10 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
                 ["1", "2,3", "4,5,6"],
                 ["12 Main St", "3 Elm"],
                 ["2024-01-31-001", "1.2.10"],
-                ["20.10.17", "19.03.12", "24.0.5"],
+                ["20.10.17", "20.10.21", "19.03.15"],
+                ["01-02-03", "09-01-28"],
+                ["01.01.01", "01.01.02"],
+                ["2024.01.31"],
                 ["1.2.24", "10.15.17"],
                 ["20-01-24", "30-11-75", "40-47-84"],
                 ["01.11.11", "01.13.12"],
@@ -420,6 +423,13 @@ def test_field_that_would_make_numbers_or_dates_text_is_refused(
 def test_ordinary_column_is_inferred(table, write_csv, fields, expected):
     write_csv("id,value\n" + "".join(f'{key},"{field}"\n' for key, field in enumerate(fields)))
     assert repr([row["value"] for row in read_rows(table)]) == repr(expected)
+
+
+@pytest.mark.parametrize("name", ["date", "date_of_birth", "orderDay", "created_at", "Lieferdatum"])
+@pytest.mark.parametrize("field", ["01.02.24", "01-31-24", "2024.01.31"])
+def test_date_that_may_be_a_code_is_refused_under_the_name_of_a_date(read_refusal, name, field):
+    error = read_refusal(f"id,{name}\n1,{field}\n2,N/A\n")
+    assert f'row 0 (line 2), column "{name}": found "{field}", but the column has dates' in error
 
 
 @pytest.mark.parametrize("name", ["release", "VERSION", "python_version", "appVersion"])
@@ -439,6 +449,8 @@ def test_version_cannot_lose_a_trailing_zero(table, write_csv, read_refusal, nam
         ("version", ["1.00", "1.50"], float),
         ("version", ["20.10.17", "19.03.12"], str),
         ("release", ["2024.01.31"], str),
+        ("update", ["20.10.17"], str),
+        ("add_on", ["01-02-03"], str),
     ],
     ids=str,
 )

@@ -32,9 +32,10 @@ def test_csv_quoted_empty_field_is_null_once_dates_follow(load_values):
     assert load_values('id,value\n1,""\n', "id,value\n2,2024-01-31\n") == [None, "2024-01-31"]
 
 
-@mark_known_issue("A103: a date without padding or century looks like a version", strict=True)
-def test_csv_dates_of_three_short_numbers_do_not_become_text(node):
+@mark_known_issue("A103: a date without its century looks like a version", strict=True)
+@pytest.mark.parametrize("records", [b"1,1.2.24\n2,31.1.24\n", b"1,01.02.24\n2,31.01.24\n"])
+def test_csv_dates_of_three_short_numbers_do_not_become_text(node, records):
     table = node.create_table()
-    body = b"id,day\n1,1.2.24\n2,31.1.24\n"
+    body = b"id,value\n" + records
     response = node.send_post("append", body, headers={"Content-Type": "text/csv"})
     assert response.status == 400 or table.describe()["schema"][1]["type"] != "string"

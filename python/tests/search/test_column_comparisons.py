@@ -62,3 +62,15 @@ def test_time_without_a_zone_is_not_compared_with_a_zone_other_than_utc(table, d
     for condition in ("shipped < due", "due > shipped"):
         with pytest.raises(InvalidInputError, match="the former has no time zone"):
             find_keys(table, condition)
+
+
+def test_time_without_a_zone_is_compared_with_each_name_of_utc(table):
+    utc_zones = ["Etc/UCT", "Universal", "Zulu", "GMT0", "Etc/GMT+0", "Greenwich", "-00:00"]
+    other_zones = ["Etc/GMT+10", "+10:00", "-00:30", "Europe/London"]
+    columns = {zone: pa.array([0], pa.timestamp("us", zone)) for zone in utc_zones + other_zones}
+    table.add(pa.table({"id": [1], "due": pa.array([0], pa.timestamp("us"))} | columns))
+    for zone in utc_zones:
+        assert find_keys(table, f'due = "{zone}"') == [1]
+    for zone in other_zones:
+        with pytest.raises(InvalidInputError, match="the former has no time zone"):
+            find_keys(table, f'due = "{zone}"')

@@ -2,8 +2,10 @@
 //! make a column of numbers or dates text.
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
+use regex::Regex;
 use stagedex_core::{Column, Error, Result};
 
 use super::csv::{FieldKind, decode_rows, open_records};
@@ -191,13 +193,9 @@ impl ColumnSummary {
             };
             return Err(field.create_error(name, cause));
         }
-        // Likewise `20.10.17` is a code beside `24.0.5`, or in a column of versions.
-        let date_classes: &[_] = if self.count_fields(&[Code]) > 0 || is_version_name(name) {
-            &[Date, FormattedDate]
-        } else {
-            &[Date, FormattedDate, DateOrCode]
-        };
-        if !is_key && self.has_majority(date_classes) {
+        // `20.10.17` stays a code unless another field or the name shows that the column has dates.
+        let has_dates = self.count_fields(&[Date, FormattedDate]) > 0 || is_date_name(name);
+        if !is_key && has_dates && self.has_majority(&[Date, FormattedDate, DateOrCode]) {
             self.check_dates(name, "the column has dates")?;
         }
         Ok(FieldKind::Text)
@@ -228,12 +226,25 @@ impl ColumnSummary {
     }
 }
 
+/// Returns the words of `name`, which may be in camel case, in lowercase.
+fn list_words(name: &str) -> Vec<String> {
+    static PATTERN: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("the pattern is valid"));
+    Vec::from_iter(PATTERN.find_iter(name).map(|it| it.as_str().to_lowercase()))
+}
+
 /// Whether `name` is like `release`, `version`, `python_version` or `appVersion`, but not `conversion`.
 fn is_version_name(name: &str) -> bool {
-    let last_word = name.rsplit(|it: char| !it.is_alphabetic()).next();
-    name.eq_ignore_ascii_case("release")
-        || name.ends_with("Version")
-        || last_word.is_some_and(|word| word.eq_ignore_ascii_case("version"))
+    let words = list_words(name);
+    words == ["release"] || words.last().is_some_and(|word| word == "version")
+}
+
+/// Whether `name` is like `date_of_birth`, `orderDay`, `created_at` or the German `Lieferdatum`.
+fn is_date_name(name: &str) -> bool {
+    let is_date_word = |word: &String| word == "date" || word == "day" || word.ends_with("datum");
+    let words = list_words(name);
+    words.iter().any(is_date_word)
+        || matches!(&words[..], [.., verb, last] if verb.ends_with("ed") && (last == "at" || last == "on"))
 }
 
 /// Whether `field` is two integers without a sign or a leading zero, separated by a comma.

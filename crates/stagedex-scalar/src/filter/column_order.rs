@@ -10,8 +10,6 @@ use super::column_operand::ColumnOperand;
 use super::time_text::{compare_values, convert_to_instant};
 use crate::value::{Domain, Value};
 
-const UTC_NAMES: [&str; 7] = ["UTC", "Etc/UTC", "GMT", "Etc/GMT", "+00:00", "+0000", "+00"];
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum ColumnOrder {
     /// The types are equal, and one column is the key, whose text is never compared as a time.
@@ -55,7 +53,7 @@ impl ColumnOrder {
     pub(super) fn check_zones(left: &ColumnOperand, right: &ColumnOperand) -> Result<()> {
         for (local, zoned) in [(left, right), (right, left)] {
             if let DataType::Timestamp(_, Some(zone)) = &zoned.data_type
-                && !UTC_NAMES.contains(&&**zone)
+                && !is_utc(zone)
                 && !matches!(local.data_type, DataType::Timestamp(_, Some(_)))
                 && !local.takes_any_type
             {
@@ -90,6 +88,13 @@ impl ColumnOrder {
             _ => compare_values(left, right),
         })
     }
+}
+
+/// Whether `zone` is a zero offset, or a name of UTC or GMT in the time zone database.
+fn is_utc(zone: &str) -> bool {
+    let name = zone.trim_start_matches("Etc/");
+    let name = name.trim_end_matches(['+', '-', '0', ':']);
+    ["", "UTC", "UCT", "Universal", "Zulu", "GMT", "Greenwich"].contains(&name)
 }
 
 /// Compares the float with `rank` and `integer` exactly. NaN is the greatest.
