@@ -20,7 +20,7 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 | One job for a whole request | A refusal would repeat gigabytes of uploads, and buffers that other threads free would add up in its account. |
 | Size batches by the pages in the footer | A narrow row would count as a page of 8 KiB for each text column, so updates in random order would read each page many times. |
 
-**Tests.** `python/tests/limits/test_write_memory.py`, the writes of `test_near_limits.py`, `test_append_of_a_long_chinese_row_stays_within_the_limit` and `blocking_work_is_cancelled_with_its_future`. The 413 of a query has no test of its own; its script passes.
+**Tests.** `python/tests/limits/test_write_memory.py`, the writes of `test_near_limits.py`, `test_append_of_a_long_chinese_row_stays_within_the_limit` and `blocking_work_is_cancelled_with_its_future`.
 
 **Cost.** A write on a full node can get 429 or 413 where it exceeded the limit. A row that already has over 32 MiB accepts only updates that bring it below that.
 
@@ -29,3 +29,7 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 **A lone delete got 429.** That failed three of three runs of the test on a busy machine. Its 950 patterns do not fit the node. They fill the pool in small steps, so the refusal lacks only a few bytes, and some fragmentation ends with the job. The pool then finds that the job might fit, and starts it again, as it does a query. But a search ran only once, and its second start gave "other work in progress holds the memory".
 
 The search of a filter consumes no input, so it is now a job that starts over. An oversized one may run twice before its 413, and beside other jobs it waits up to 60 s instead of getting 429 at once. The test is `test_lone_delete_whose_filter_exceeds_the_memory_gets_413`. The searches of keys and the surveys of input still run once, so one that nearly fills the pool can get 429 before its 413. The other failure of the test was [a query's](m101-queries-outside-the-pool.md#buffers-that-outlived-their-query).
+
+**A query beside appends still got 413 on a busy machine.** It needs 324 of the pool's 446 MiB. The refusals had about 25 MiB of other jobs and 60 MiB of fragmentation, and lacked 66 MiB. Each of the two was compared with the missing bytes alone. While other jobs run, the fragmentation may be theirs, so their sum now counts. In six runs of the script each, the 413s fell from 31 of 52 queries to 3 of 30; the others wait instead. The test is `job_that_fits_without_another_job_and_the_overhead_is_not_too_large`.
+
+**Open.** The remaining refusals probably come between two steps of an append, when no other job runs but its fragmentation lasts. The pool cannot tell that from the job's own. Repeating every job whose fragmentation exceeds its missing bytes would delay the 413 of each oversized one that grows in small steps, or turn it into a 429. Not built.

@@ -187,6 +187,19 @@ async fn overhead_evicts_the_cache_and_limits_jobs_until_it_ends() {
 }
 
 #[tokio::test]
+async fn job_that_fits_without_another_job_and_the_overhead_is_not_too_large() {
+    let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
+    let account = pool.create_account();
+    let _buffer = account.charge_call(|| allocate_reserved(10 * MIB)).unwrap();
+    pool.record_overhead(10 * MIB);
+    // The first lacks more than either of the two takes.
+    for (size_mib, expected_kind) in [(58, ErrorKind::Overloaded), (64, ErrorKind::TooLarge)] {
+        let job = pool.run_job(Duration::ZERO, async || allocate_reserved(size_mib * MIB));
+        assert_eq!(job.await.unwrap_err().kind, expected_kind);
+    }
+}
+
+#[tokio::test]
 async fn waiting_job_has_priority_over_later_large_jobs_until_its_claim_expires() {
     let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
     let earlier_account = pool.create_account();

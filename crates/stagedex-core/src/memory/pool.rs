@@ -279,8 +279,8 @@ impl MemoryPool {
         }
         self.0.refusal_count.fetch_add(1, Relaxed);
         let other_bytes = self.0.job_bytes.load(Relaxed) + uncharged_bytes - size_bytes;
-        let needs_others = claimed_bytes > 0
-            || other_bytes > missing_bytes.max(size_bytes / NEGLIGIBLE_SIZE_DIVISOR);
+        let needs_others =
+            claimed_bytes > 0 || self.may_fit_after_jobs(size_bytes, missing_bytes, other_bytes);
         let needs_others = needs_others || !self.may_be_oversized(size_bytes);
         let is_caused_by_overhead = !needs_others
             && self.0.overhead_bytes.load(Relaxed)
@@ -353,7 +353,16 @@ impl MemoryPool {
 
     fn can_fit_alone(&self, size_bytes: i64) -> bool {
         let size_bytes = size_bytes + size_bytes / NEGLIGIBLE_SIZE_DIVISOR;
-        self.reclaim_memory(size_bytes, size_bytes) <= self.0.job_bytes.load(Relaxed)
+        let missing_bytes = self.reclaim_memory(size_bytes, size_bytes);
+        let job_bytes = self.0.job_bytes.load(Relaxed);
+        missing_bytes <= job_bytes || self.may_fit_after_jobs(size_bytes, missing_bytes, job_bytes)
+    }
+
+    /// Whether the end of jobs that hold `other_bytes` may free `missing_bytes`. The overhead may be
+    /// theirs too.
+    fn may_fit_after_jobs(&self, size_bytes: i64, missing_bytes: i64, other_bytes: i64) -> bool {
+        other_bytes > size_bytes / NEGLIGIBLE_SIZE_DIVISOR
+            && other_bytes + self.0.overhead_bytes.load(Relaxed) > missing_bytes
     }
 
     fn may_be_oversized(&self, size_bytes: i64) -> bool {
