@@ -14,4 +14,4 @@ Found by an independent test by a model.
 
 **Delta Lake's replay.** The first fix left out what `delta_kernel` retains. Five inputs still took a worker past 256 MiB: the paths of the commits since the last checkpoint, a checkpoint's list of sidecars, and 4 MB of JSON in a schema, in `_last_checkpoint` or in a checksum file. The first four are now charged before the crate receives them, and checksum files are not read. Each has a test in `test_table_metadata.py`.
 
-**The listing** was reserved in advance, for keys of ordinary length. With 130,000 keys of 1 KB, a worker of 256 MiB exceeded its limit. Each object is now charged by its real size as it arrives, also in the listings that confirm the first, and in a repeated attempt. A long log is no longer listed again for each doubling of a limit. The test is `test_listing_of_a_long_log_stays_within_the_memory_limit`.
+**The listing** was reserved in advance, for keys of ordinary length. With 130,000 keys of 1 KB, a worker of 256 MiB exceeded its limit. Each object is now charged by its real size as it arrives, also in the listings that confirm the first, and in a repeated attempt. A long log is no longer listed again for each doubling of a limit. The test is `test_listing_of_a_long_log_stays_within_the_memory_limit`. The listing of plain Parquet files had no reservation at all, and is charged in the same way; `test_listing_of_long_keys_of_parquet_files_fails_its_import` exceeded the limit before.

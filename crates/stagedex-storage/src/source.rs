@@ -47,15 +47,18 @@ impl From<&ObjectMeta> for SourceObject {
     }
 }
 
+/// Receives the total bytes that a listing is about to take, as its objects arrive. An error ends it.
+type RequireMemory<'a> = &'a (dyn Fn(u64) -> Result<()> + Sync);
+
 /// Charges the objects of a listing, and of those that confirm it, before they are collected.
 struct ListingMemory<'a> {
-    require_memory: &'a (dyn Fn(u64) -> Result<()> + Sync),
+    require_memory: RequireMemory<'a>,
     /// The used and the reserved bytes, or the first refusal.
     state: Mutex<Result<(u64, u64)>>,
 }
 
 impl<'a> ListingMemory<'a> {
-    fn new(require_memory: &'a (dyn Fn(u64) -> Result<()> + Sync)) -> Self {
+    fn new(require_memory: RequireMemory<'a>) -> Self {
         Self {
             require_memory,
             state: Mutex::new(Ok((0, 0))),
@@ -164,8 +167,10 @@ impl SourceBucket {
         &self,
         max_count: usize,
         is_selected: fn(&str) -> Result<bool>,
+        require_memory: RequireMemory<'_>,
     ) -> Result<Vec<SourceObject>> {
-        let read_listing = || self.read_listing(max_count, is_selected);
+        let memory = ListingMemory::new(require_memory);
+        let read_listing = || self.read_listing(max_count, is_selected, &memory);
         let mut objects = confirm_listing(read_listing).await?;
         objects.sort_by(|left, right| left.key.split('/').cmp(right.key.split('/')));
         Ok(objects)
@@ -175,18 +180,20 @@ impl SourceBucket {
         &self,
         max_count: usize,
         is_selected: fn(&str) -> Result<bool>,
+        memory: &ListingMemory<'_>,
     ) -> Result<Vec<SourceObject>> {
         let (url, prefix) = (&self.url, self.url.key.as_str());
         let select = |metadata: &ObjectMeta| {
             let is_selected = is_selected(metadata.location.as_ref().strip_prefix(prefix)?);
             is_selected
-                .map(|is_selected| is_selected.then(|| SourceObject::from(metadata)))
+                .map(|is_selected| is_selected.then(|| memory.charge_object(metadata))?)
                 .transpose()
         };
         let listing = self
             .store
             .select_objects(0, prefix, max_count, &select)
             .await;
+        memory.check_refusal()?;
         let objects: Result<Vec<_>> = listing.map_err(Error::internal).and_then(Result::from_iter);
         let mut objects = objects.map_err(|error| error.with_context(url))?;
         if objects.len() > max_count {
@@ -204,13 +211,12 @@ impl SourceBucket {
         Ok(objects)
     }
 
-    /// Returns the objects below the URL whose keys follow `offset`, in order. As they arrive,
-    /// `require_memory` receives the total bytes that they are about to take.
+    /// Returns the objects below the URL whose keys follow `offset`, in order.
     pub async fn list_objects_after(
         &self,
         offset: &str,
         max_count: usize,
-        require_memory: &(dyn Fn(u64) -> Result<()> + Sync),
+        require_memory: RequireMemory<'_>,
     ) -> Result<Vec<SourceObject>> {
         let (url, memory) = (&self.url, ListingMemory::new(require_memory));
         let mut objects = confirm_listing(|| async {

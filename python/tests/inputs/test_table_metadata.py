@@ -268,12 +268,12 @@ def test_commits_whose_paths_fit_the_memory_limit_are_imported(importer):
     assert importer.table.count_rows() == 3
 
 
-def add_log_keys(importer, page_count, name_length):
-    """Extend each whole listing of the log by pages of 1,000 keys of files that no reader needs."""
+def add_listed_keys(importer, prefix, page_count, name_length, extension):
+    """Extend each whole listing of `prefix` by pages of 1,000 keys without an object."""
 
     def list_page(request):
         query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(request.path).query))
-        if query.get("prefix") != "incoming/_delta_log/" or "max-keys" in query:
+        if query.get("prefix") != prefix or "max-keys" in query:
             return request.forward()
         page_index = int(query.get("continuation-token", 0))
         if page_index == 0:
@@ -281,7 +281,7 @@ def add_log_keys(importer, page_count, name_length):
             entries = body[body.index("<Contents>") : body.rindex("</Contents>")] + "</Contents>"
         else:
             entries = "".join(
-                f"<Contents><Key>incoming/_delta_log/x{1000 * page_index + index:0{name_length}}.crc"
+                f"<Contents><Key>{prefix}x{1000 * page_index + index:0{name_length}}.{extension}"
                 "</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
                 for index in range(1000)
             )
@@ -296,9 +296,15 @@ def add_log_keys(importer, page_count, name_length):
 def test_listing_of_a_long_log_stays_within_the_memory_limit(testbed, name_length, is_imported):
     importer = Importer(testbed, store_proxy=True)
     importer.write_delta()
-    add_log_keys(importer, 130, name_length)
+    add_listed_keys(importer, "incoming/_delta_log/", 130, name_length, "crc")
     error = importer.run_import()
     assert error is None if is_imported else "--memory-limit" in error
+
+
+def test_listing_of_long_keys_of_parquet_files_fails_its_import(testbed):
+    importer = Importer(testbed, store_proxy=True)
+    add_listed_keys(importer, "incoming/", 99, 990, "parquet")
+    assert "--memory-limit" in importer.run_import()
 
 
 def create_expanding_field():

@@ -7,12 +7,14 @@ use std::path::Path;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stagedex_core::{Error, Result};
+use stagedex_lakehouse::TableStore;
 use stagedex_rows::{
     FileTree, InputFormat, is_listed_path, list_parent_markers, select_committed_files,
 };
 use stagedex_storage::{SourceBucket, SourceObject};
 
 use super::CONCURRENT_REQUEST_COUNT;
+use super::object_reader::SourceReader;
 use crate::context::AttemptFiles;
 
 /// The listing passes through the leader and its log.
@@ -24,6 +26,7 @@ const MIN_PARQUET_BYTES: u64 = 12;
 
 pub(super) struct SourceListing<'a> {
     bucket: &'a SourceBucket,
+    reader: &'a SourceReader,
     files: &'a AttemptFiles,
     /// The objects that were listed so far, by key.
     objects: RefCell<BTreeMap<String, SourceObject>>,
@@ -62,9 +65,14 @@ impl FileTree for SourceListing<'_> {
 }
 
 impl<'a> SourceListing<'a> {
-    pub fn new(bucket: &'a SourceBucket, files: &'a AttemptFiles) -> Self {
+    pub fn new(
+        bucket: &'a SourceBucket,
+        reader: &'a SourceReader,
+        files: &'a AttemptFiles,
+    ) -> Self {
         Self {
             bucket,
+            reader,
             files,
             objects: RefCell::default(),
         }
@@ -78,6 +86,20 @@ impl<'a> SourceListing<'a> {
         self.files.block_on(responses.try_collect())
     }
 
+    fn read_listing(
+        &self,
+        max_count: usize,
+        is_selected: fn(&str) -> Result<bool>,
+    ) -> Result<Vec<SourceObject>> {
+        let reader = self.reader;
+        // The selection of files copies their keys again.
+        let require_memory = |bytes| reader.require_memory(bytes + bytes / 2);
+        let listing = self
+            .bucket
+            .list_objects(max_count, is_selected, &require_memory);
+        self.files.block_on(listing)
+    }
+
     /// Returns the keys of `objects`.
     fn record_objects(&self, objects: &[SourceObject]) -> Vec<String> {
         let entries = objects
@@ -89,8 +111,7 @@ impl<'a> SourceListing<'a> {
 
     fn list_committed_objects(&self) -> Result<Vec<SourceObject>> {
         let url = self.bucket.url();
-        let listing = self.bucket.list_objects(MAX_OBJECT_COUNT, is_listed_path);
-        let mut objects = self.files.block_on(listing)?;
+        let mut objects = self.read_listing(MAX_OBJECT_COUNT, is_listed_path)?;
         let is_object = matches!(&objects[..], [object] if object.key == url.key());
         let suffix = if is_object || url.key().is_empty() {
             ""
@@ -181,11 +202,8 @@ impl<'a> SourceListing<'a> {
             return Ok(());
         }
         // The higher limit leaves room for objects that were added since, which are ignored.
-        let current =
-            self.files
-                .block_on(self.bucket.list_objects(2 * MAX_OBJECT_COUNT, |path| {
-                    Ok(is_listed_path(path) == Ok(true))
-                }))?;
+        let is_selected = |path: &str| Ok(is_listed_path(path) == Ok(true));
+        let current = self.read_listing(2 * MAX_OBJECT_COUNT, is_selected)?;
         let current = BTreeSet::from_iter(current);
         match objects.iter().find(|object| !current.contains(object)) {
             Some(object) => Err(self.bucket.create_change_error(object)),

@@ -116,8 +116,8 @@ impl SourceOptions {
             SourceFormat::Delta => list_delta_snapshot,
             SourceFormat::Iceberg => list_iceberg_snapshot,
             SourceFormat::Parquet => {
-                let mut objects =
-                    SourceListing::new(bucket, files).list_objects(self.ignore_extensions)?;
+                let mut objects = SourceListing::new(bucket, reader, files)
+                    .list_objects(self.ignore_extensions)?;
                 if is_upsert {
                     objects = sort_by_name(objects, |object| Path::new(&object.key));
                 }

@@ -54,7 +54,7 @@ pub(crate) fn run_import_task(
         is_upsert,
     };
     attempt.files.resume_computing()?;
-    let listing = SourceListing::new(&attempt.bucket, &attempt.files);
+    let listing = SourceListing::new(&attempt.bucket, &attempt.reader, &attempt.files);
     let mut files = Vec::new();
     let mut write_fragments = |parts: &[_], extra_buffer_bytes, excluded_rows| {
         let rows = attempt.write_fragments(parts, extra_buffer_bytes, excluded_rows)?;
