@@ -207,7 +207,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
 | M101 | Queries allocate outside the pool | Fixed | [1](m101-queries-outside-the-pool.md) |
-| M102 | Writes are outside the pool | Fixed | [1](m102-writes-outside-the-pool.md) |
+| M102 | Writes are outside the pool | Partly fixed | [1](m102-writes-outside-the-pool.md) |
 | M103 | Work outlives its request | Fixed | [1](m103-wide-csv-blocks-writes.md), [2](m103-queries-after-their-timeout.md), [3](m102-writes-outside-the-pool.md) |
 | M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
 | H1 | Builds wait for the largest worker | Fixed | [1](h1-largest-worker-without-store.md) |
