@@ -1,12 +1,14 @@
 """A catch-up of a `replace` with `if_greater` costs what was written since the previous one."""
 
+import time
 import uuid
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import IMPORT_PREFIX, encode_parquet, poll_until, require_condition
+from harness import IMPORT_PREFIX, encode_parquet, poll_until, require_condition, wait_until
 from stagedex import ScalarIndex
+from writes.test_erasure import has_unfinished_tasks
 from writes.test_staged_changes import list_build_files
 
 FILE_ROW_COUNT = 50_000
@@ -162,3 +164,20 @@ def test_first_comparison_decides_the_keys_of_every_partition(testbed, key_type)
     testbed.start_query_node()
     counts = [table.count_rows(f"updated_at = {it}") for it in (2, 4, 6, 7)]
     assert counts == [0, row_count - 300 - deleted_count, 100, 200]
+
+
+def test_strong_query_that_waits_for_a_catch_up_sees_an_earlier_new_column(testbed):
+    testbed.start_coordinator()
+    node, worker = testbed.start_query_node(), testbed.start_worker()
+    table, job = stage_replace(testbed, "products", 1)
+    worker.stop()
+    table.upsert(create_rows([1], 2))
+    wait_until(lambda: has_unfinished_tasks(job))
+    version = table.add_column("note", "string")
+    query = {"staged_build": job.build_id, "consistency": "strong", "timeout_ms": 120_000}
+    response = testbed.start_thread(node.send_query, **query, columns=["note"], limit=1)
+    # A write after the start of the query makes the result of the running catch-up lag.
+    time.sleep(1)
+    table.upsert(create_rows([2], 2))
+    testbed.start_worker()
+    assert response.result().require_success()["version"] >= version

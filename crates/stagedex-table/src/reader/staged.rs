@@ -50,6 +50,8 @@ impl TableReader {
         let watcher = self.get_watcher(&mut self.watchers.lock(), table);
         let (mut is_lagging, mut is_reindexing) = (false, false);
         let resolution = async {
+            // The latest version when the wait for a resolution began.
+            let mut first_number = 0;
             loop {
                 let view = watcher.wait_for_view(Freshness::Strong).await?;
                 let head = &view.loaded.stored.head;
@@ -87,8 +89,11 @@ impl TableReader {
                 };
                 if !std::mem::replace(&mut is_lagging, true) && !allows_lag {
                     min_version = min_version.max(lease.manifest().row_version);
+                    first_number = latest.id.number;
                 }
                 if number >= min_version {
+                    // If `first_number` is the later one, it has the same rows.
+                    let number = number.max(first_number);
                     let lease = self.pin_version(&watcher, head, number).await?;
                     return Ok(lease.with_staged_build(build, head.get_lease_duration()));
                 }
