@@ -180,6 +180,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A115 | A timestamp without a zone is compared as UTC | Fixed | [1](a115-local-time-is-compared-as-utc.md) |
 | A116 | A Thai or Lao phrase misses its own row | Fixed | [1](a116-phrase-is-cut-inside-a-grapheme.md) |
 | A117 | Words with an empty stem match each other | Fixed | [1](a117-words-with-an-empty-stem.md) |
+| A120 | A staged query misses a commit that changed no row | Fixed | [1](a120-staged-query-misses-a-commit.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
 | M3 | A build of too many tasks kills every leader | Fixed | [1](m3-build-of-too-many-tasks.md), [2](m3-dry-run-with-tiny-thread-memory.md) |
