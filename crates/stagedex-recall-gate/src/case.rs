@@ -49,7 +49,8 @@ impl Case {
         }
     }
 
-    pub(crate) fn with_shards(self, shard_count: usize) -> Self {
+    #[must_use]
+    pub fn with_shards(self, shard_count: usize) -> Self {
         Self {
             name: format!("{}_{shard_count}_shards", self.name),
             shard_count,

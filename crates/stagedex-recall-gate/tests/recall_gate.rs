@@ -34,6 +34,20 @@ fn check_central_queries(name: &str, seed: u64) -> Result<(), Failed> {
     Ok(check_recall(&measurements)?)
 }
 
+/// A100, expected to fail: a shard with under a twentieth of the rows classifies no query as distant.
+fn check_known_issue_of_many_shards() -> Result<(), Failed> {
+    let options = SampleOptions {
+        seed: 2,
+        ..SampleOptions::DEFAULT
+    };
+    let case = find_case("few_built_rows_of_a_source_cosine")?.with_shards(32);
+    let measurements = measure_case(&case, options).map_err(|it| format!("{it:#}"))?;
+    match check_recall(&measurements) {
+        Ok(()) => Err("the known issue A100 did not occur".into()),
+        Err(_) => Ok(()),
+    }
+}
+
 fn find_case(name: &str) -> Result<Case, Failed> {
     let mut cases = list_generated_cases().into_iter();
     Ok(cases
@@ -68,6 +82,10 @@ fn main() {
         Trial::test("central_proportions", || {
             check_central_queries("features_proportions_100_categories_l2", 13)
         }),
+        Trial::test(
+            "known_issue_few_built_rows_in_32_shards",
+            check_known_issue_of_many_shards,
+        ),
         Trial::test("wide_lists_read_few_bytes", check_wide_list_bytes),
     ]);
     libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();

@@ -58,14 +58,19 @@ fn generate_appended_source(sampler: &Sampler) -> Dataset {
     dataset
 }
 
-/// Only 15 rows have the source of [`generate_appended_source`], and the build includes them.
+/// Only 15 rows have the source of [`generate_appended_source`], and the build includes them. The filters
+/// select them, and a part of the other rows.
 fn generate_few_built_rows(sampler: &Sampler) -> Dataset {
     let draw = |count| draw_offsets(sampler, count, 64, 0.5);
     let (centers, offset) = (draw(300), normalize_rows(draw(1)) * 1.5);
     let draw_rows = |count| sampler.choose_rows(&centers, count) + draw(count);
-    Dataset::draw(sampler, 600_000, &draw_rows)
+    let dataset = Dataset::draw(sampler, 600_000, &draw_rows);
+    let other_count = dataset.rows.nrows();
+    dataset
         .with_rows(&(draw_rows(15) + &offset))
         .with_affected_queries(draw_rows(sampler.query_count) + &offset)
+        .with_custom_filter(|row| row >= other_count || row.is_multiple_of(5))
+        .with_custom_filter(|row| row >= other_count || row.is_multiple_of(25))
 }
 
 /// The filters select all appended rows, which are in 20 new topics, or two of those topics.

@@ -23,6 +23,9 @@ const CENTRAL_MARGIN_FACTOR: f32 = 1.4;
 const MIN_ROUND_COUNT: u32 = 2;
 /// Rows that share more of their residual with the query are outliers, which have lists of their own.
 const MAX_SHARED_COSINE: f32 = 0.65;
+/// Under a more selective filter, the rank is that of this one. Fewer near rows do not show that a query is
+/// ordinary, because the filter may have kept all of the few rows that are like a distant query.
+const MIN_RANK_SELECTIVITY: f64 = 0.5;
 /// These last probed partitions stand for the next ones.
 const TESTED_PARTITION_COUNT: usize = 4;
 
@@ -49,7 +52,8 @@ impl QueryClass {
         let squared_radius = query.model.header.squared_radii[first_partition as usize];
         let is_central = !query.is_dot && distance < MAX_CENTRAL_RATIO * squared_radius;
         // The selected row of this rank is about as far as the table's last hit without a filter.
-        let rank = (CALIBRATED_LIMIT as f64 * row_fraction * segment.selectivity).round() as usize;
+        let selectivity = segment.selectivity.max(MIN_RANK_SELECTIVITY);
+        let rank = (CALIBRATED_LIMIT as f64 * row_fraction * selectivity).round() as usize;
         let max_distance = segment.metadata.calibration.max_usual_hit_distance;
         Self {
             central_bound: is_central.then_some(MIN_CENTRAL_HIT_RATIO * distance),
