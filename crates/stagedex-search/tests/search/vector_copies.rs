@@ -212,18 +212,23 @@ fn scanned_near_duplicates_keep_their_distances() {
     let rows = offsets.iter();
     let rows = Vec::from_iter(rows.map(|it| add_scaled(&table.originals[0], 1e-6, it)));
     append_vectors(&mut table.table, &rows);
-    let node = create_node(&table.table);
-    let find_scanned_hits = |mut request: Value, is_exhaustive: bool| {
-        request["exhaustive"] = is_exhaustive.into();
-        let hits = find_hits(&node, &request).into_iter();
+    // Only a query that has the code of the indexed row needs the original vector of that row.
+    let (node, offline_node) = (
+        create_node(&table.table),
+        TestNode::create_warm(&table.table),
+    );
+    let find_scanned_hits = |node: &TestNode, request: Value| {
+        let hits = find_hits(node, &request).into_iter();
         Vec::from_iter(hits.filter(|(key, _)| *key != 0).take(9))
     };
     for (row, offset) in rows.iter().zip(&offsets) {
-        for query in [row.clone(), add_scaled(row, 0.1, offset)] {
-            let request = json!({"vector": query});
+        for (query, searching_node) in [
+            (row.clone(), &node),
+            (add_scaled(row, 0.1, offset), &offline_node),
+        ] {
             assert_eq!(
-                find_scanned_hits(request.clone(), false),
-                find_scanned_hits(request, true)
+                find_scanned_hits(searching_node, json!({"vector": query})),
+                find_scanned_hits(&node, json!({"vector": query, "exhaustive": true}))
             );
         }
     }

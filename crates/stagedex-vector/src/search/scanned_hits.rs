@@ -93,22 +93,6 @@ fn group_scanned_hits(shards: &[(u32, ShardEstimates)]) -> BTreeMap<u64, Vec<&Sc
     groups
 }
 
-fn are_copies(group: &[&ScannedHit]) -> bool {
-    group.iter().all(|it| it.hit.value == group[0].hit.value)
-}
-
-/// Returns whether an indexed row has the estimate, at most `bound`, of scanned rows with different values.
-/// Only its original vector tells which of them it equals.
-pub(super) fn has_ambiguous_copy(shards: &[(u32, ShardEstimates)], bound: f64) -> bool {
-    let mut groups = group_scanned_hits(shards);
-    groups.retain(|_, group| !are_copies(group));
-    let mut rows = shards.iter().flat_map(|(_, it)| &it.indexed_rows);
-    !groups.is_empty()
-        && rows.any(|row| {
-            row.deviation > 0.0 && row.value <= bound && groups.contains_key(&row.value.to_bits())
-        })
-}
-
 /// Gives those of `hits` that are indexed copies of the scanned hits of `shards` their value, and adds the
 /// scanned copies that `hits` lacks. Returns the codes by which to look up further copies. Without
 /// `finds_missed_copies`, those are only the codes of hits with a copy that a search has found.
@@ -123,10 +107,14 @@ pub fn tie_scanned_copies(
     let found_values = HashSet::from_iter(indexed_rows.map(|row| row.value.to_bits()));
     let (mut codes, mut groups) = (Vec::new(), HashMap::default());
     for (estimate_bits, group) in group_scanned_hits(shards) {
-        if !finds_missed_copies && !found_values.contains(&estimate_bits) {
+        // Otherwise only its original vector tells which of the group an indexed row equals. That is
+        // not worth a read of the store, which fails in an outage.
+        let are_copies = group.iter().all(|it| it.hit.value == group[0].hit.value);
+        let is_needed = finds_missed_copies || found_values.contains(&estimate_bits);
+        if !is_needed || !are_copies && !has_exact_rows {
             continue;
         }
-        let is_precise = are_copies(&group) && group.iter().all(|it| it.code.estimate.is_some());
+        let is_precise = are_copies && group.iter().all(|it| it.code.estimate.is_some());
         for &&ScannedHit {
             ref hit, mut code, ..
         } in &group

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stagedex_core::Metric;
 use stagedex_index::Hit;
 
-use super::scanned_hits::{ScannedHit, has_ambiguous_copy};
+use super::scanned_hits::ScannedHit;
 use crate::calibration::CALIBRATED_LIMIT;
 
 /// Rows within this many standard deviations of the last hit count as crowding it. They are more than
@@ -243,10 +243,7 @@ impl RepeatOptions {
         }
         let bound = compute_hit_bound(&rows, limit);
         next.exact_ranking_bound = Some(bound);
-        let is_uncertain = is_order_uncertain(&rows, limit)
-            || has_mixed_values(shards, bound)
-            || has_ambiguous_copy(shards, bound);
-        is_uncertain.then_some(next)
+        (is_order_uncertain(&rows, limit) || has_mixed_values(shards, bound)).then_some(next)
     }
 }
 
