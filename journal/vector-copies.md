@@ -84,11 +84,11 @@ A row that no segment covers gets its exact distance, and its indexed copy an es
 
 The encoder is the build's, so a scanned hit also gets the code by which the last round finds a copy that the search missed. Three details came from tests:
 
-- Scanned rows with one estimate and different distances are near-duplicates. If an indexed row has that estimate too, the original vectors rank the hits. That is the only new read of indexed vectors in a search; a lookup also reads those of its matches if the estimate is imprecise, or if the search was exact.
+- Scanned rows with one estimate and different distances are near-duplicates, and no indexed row takes their value. The first version ranked all hits by the original vectors if an indexed row had that estimate too. An independent test by a model then saw 100 queries read 1.7 GB, and most of those of limit 1,000 fail in an outage. Only a lookup still reads indexed vectors: those of its matches, if the estimate is imprecise or the search has read some.
 - A scan keeps ten rows beyond the limit. At a limit of 1, the copy of the best estimate was otherwise lost.
 - Looking up every scanned hit gave hybrid queries a second round. They now look up only those whose copy a search has found, so they differ from vector queries only by missed copies, as before.
 
-Of 160 generated tables with up to half of their rows unindexed, and 150 queries each, none had a copy out of order.
+Of 160 generated tables with up to half of their rows unindexed, and 150 queries each, none had a copy out of order with that first version. Without its exact ranking, 3 of the first 100 had one to three such queries, probably where distinct scanned rows had one estimate.
 
 A staged index of 40,000 rows of 768 dimensions in 2 shards, with 300 unindexed rows, in one run of a development build on shared cores:
 
@@ -102,7 +102,7 @@ A staged index of 40,000 rows of 768 dimensions in 2 shards, with 300 unindexed 
 
 Without unindexed rows, the searches read the same bytes as before. A query's cost estimate omits the encoding, which takes 0.05 ms for each near scanned row.
 
-**Left.** A shard needs a segment of format 3 to encode with. A hit can still lack its scanned copy if over ten scanned rows lie between the estimate and the distance.
+**Left.** A scanned row does not tie with its indexed copy if another scanned row has the same estimate and another distance. A shard needs a segment of format 3 to encode with. A hit can still lack its scanned copy if over ten scanned rows lie between the estimate and the distance.
 
 ## Not done: near-duplicates
 

@@ -55,8 +55,26 @@ The first version classified each query before it chose its plan. A search that 
 
 The rows that it scans, rescores and refines are equal. The gate's fixed cases, which are small, ran on the first version. Their unfiltered ordinary queries read 2.3% more in the geometric mean of 408 measurements, and at most 42% more.
 
+## Distant queries under a filter
+
+A query was ordinary if ten selected rows, times the selectivity, were within the stored distance. Under a filter of a fifth that is two rows, and a filter that keeps the 15 rows can supply them. Below a twentieth, no query was distant. The rank is now at least that of a filter of one half.
+
+Each filter keeps the 15 rows, and a share of the 600,000 others. Seed 2, which is the worst of three:
+
+| Least selectivity of the rank | Recall at 20%; 6.7%; 4%; 2% | kB of an ordinary query |
+| --- | --- | --- |
+| None, as before | 0.949; 0.888; 0.852; 0.921 | 1,113; 1,212; 939; 1,151 |
+| 0.4 | 0.981; 0.990; 0.987; 0.992 | 1,238; 1,771; 1,910; 1,957 |
+| **0.5** | 0.984; 0.992; 0.987; 0.996 | 1,300; 1,860; 2,102; 2,023 |
+| 1 | 0.990; 0.994; 0.992; 0.996 | 1,685; 2,380; 2,654; 2,262 |
+
+With 8 shards, the lowest recall rose from 0.936 to 0.957, and with 8.4 million rows from 0.916 to 0.956. Multiplying a distant query's minimum by the filter's widening gained nothing, because the missed queries were never classified. A short search without the filter would classify as well as for unfiltered queries, and might cost less; it was not built.
+
+**Cost.** On a table with dense clusters, an ordinary query under a selective filter reads up to 2.5 times as much. On the generator's seeds 9001 to 9045, 63 of 390 measurements with a filter read more, by 2.1% in the geometric mean of all and at most by 75%. No recall fell. Queries without a filter or deletions are unchanged, and so is a table like job-768's, whose calibration exceeds 1.3 times the minimum.
+
 ## Remaining
 
 - An index of 0.5.0 has no stored distance until its rebuild.
-- No query is distant if its shard has under a twentieth of the table's rows selected, or if the calibration exceeds 1.3 times the minimum. Those searches are wider anyway, but were not measured with such rows.
+- No query is distant if its shard has under a twentieth of the table's rows, or under a tenth with a selective filter. A shard's few near rows cannot show that, and the merge does not test it. With 32 shards, three seeds have 0.911 to 0.952 without a filter. The gate's `known_issue_few_built_rows_in_32_shards` expects that failure.
+- Of 8.4 million rows, 210 such rows have 0.940 in 300 clusters. They have 0.947 in 4,200 clusters, which take a wider search even for ordinary queries. No query is distant if the calibration exceeds 1.3 times the minimum. Each figure is of one seed and 100 queries.
 - Real questions are farther from the documents than held-out rows are. On a small table with dense clusters, most of them are distant until a rebuild has sampled them. That cost was not measured on real embeddings.

@@ -28,4 +28,6 @@ Found by an independent test by a model. Release 0.4.0 has 0.96 or more on the s
 
 **Fourth finding.** A few built rows of another source had 0.84 to 0.90, and two groups of queries that share their hits had 0.900 and 0.936 under a filter. Both kinds of query are [unlike those of the calibration](../vector-query-classes.md). They now have 0.96 to 1.00. The tests are the gate's `few_built_rows_of_a_source`, `central_descriptors` and `central_proportions`, and `test_queries_find_the_few_built_rows_of_their_source`.
 
+**Fifth finding.** Measuring the conditions of that rule showed 0.85 to 0.95 under a filter that keeps those rows and 2 to 20% of the others, because [the rows themselves made the query count as ordinary](../vector-query-classes.md#distant-queries-under-a-filter). It now has 0.98 or more, and such filters read up to 2.5 times as much on tables with dense clusters. The test is the filters of `few_built_rows_of_a_source`.
+
 **Still open.** The rule for those built rows [has conditions](../vector-query-classes.md#remaining).
