@@ -88,7 +88,7 @@ The encoder is the build's, so a scanned hit also gets the code by which the las
 - A scan keeps ten rows beyond the limit. At a limit of 1, the copy of the best estimate was otherwise lost.
 - Looking up every scanned hit gave hybrid queries a second round. They now look up only those whose copy a search has found, so they differ from vector queries only by missed copies, as before.
 
-Of 160 generated tables with up to half of their rows unindexed, and 150 queries each, none had a copy out of order with that first version. Without its exact ranking, 3 of the first 100 had one to three such queries, probably where distinct scanned rows had one estimate.
+Of 160 generated tables with up to half of their rows unindexed, and 150 queries each, none had a copy out of order with that first version. Without its exact ranking, 3 of the first 100 have one to three such queries. All three have sparse rows, half of which are unindexed, so that distinct ones share an estimate.
 
 A staged index of 40,000 rows of 768 dimensions in 2 shards, with 300 unindexed rows, in one run of a development build on shared cores:
 
