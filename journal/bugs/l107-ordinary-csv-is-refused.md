@@ -53,7 +53,7 @@ A column of dates stays a `string`, so the `""` of an earlier file, or of JSON, 
 
 ## The header as evidence
 
-Equal fields can still differ in their column's name. An inferred column that is named `release`, or whose last word is `version`, now refuses `3.10` even beside only `3.11`. `conversion` and `co2_release` are no such names, and `1.00` beside `1.50` is padding. It is refused, not made text, since the name may mislead. `test_version_cannot_lose_a_trailing_zero` failed without it. This narrows the bug and does not end it: the expected failure now has a neutral name.
+Equal fields can still differ in their column's name. An inferred column that is named `release`, or whose last word is `version`, now refuses `3.10` even beside only `3.11`. `conversion` and `co2_release` are no such names, and `2.00` is padding. A number such as `2.05` exempts only `release`, since `18.04` and `20.10` are versions. It is refused, not made text, since the name may mislead. `test_version_cannot_lose_a_trailing_zero` failed without it. This narrows the bug and does not end it: the expected failure now has a neutral name.
 
 Two other changes were examined, and not built. Each case has an expected failure in `test_csv_issues.py`.
 

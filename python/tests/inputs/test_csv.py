@@ -440,13 +440,18 @@ def test_version_cannot_lose_a_trailing_zero(table, write_csv, read_refusal, nam
     assert [row[name] for row in read_rows(table)] == ["3.11", "3.10"]
 
 
+def test_version_cannot_lose_a_trailing_zero_beside_a_leading_one(read_refusal):
+    assert 'found "20.10", which would' in read_refusal("id,ubuntu_version\n1,18.04\n2,20.10\n")
+
+
 @pytest.mark.parametrize(
     ("name", "fields", "convert"),
     [
         ("conversion", ["3.10", "3.11"], float),
         ("co2_release", ["3.10", "3.11"], float),
         ("version", ["1.0", "2.0", "2.5"], float),
-        ("version", ["1.00", "1.50"], float),
+        ("version", ["1.00", "2.00"], float),
+        ("release", ["2.05", "1.50"], float),
         ("version", ["20.10.17", "19.03.12"], str),
         ("release", ["2024.01.31"], str),
         ("update", ["20.10.17"], str),

@@ -64,7 +64,7 @@ struct ColumnSummary {
     max_padded_scale: usize,
     /// Whether a number cannot be that of a release, like `-1.5`, `2.05` or `1e-3`.
     excludes_releases: bool,
-    /// The first number with a trailing zero after another decimal, like `3.10`.
+    /// The first number with a trailing zero after another decimal digit, like `3.10`.
     first_padded_number: Option<Field>,
     /// The first number that is also a list of two integers, like `38,40`.
     first_integer_pair: Option<Field>,
@@ -102,7 +102,7 @@ impl ColumnSummary {
             self.min_scale = self.min_scale.into_iter().chain([fraction.len()]).min();
             if fraction.ends_with('0') {
                 self.max_padded_scale = self.max_padded_scale.max(fraction.len());
-                if fraction.len() > 1 {
+                if fraction.bytes().any(|digit| digit != b'0') {
                     self.first_padded_number
                         .get_or_insert_with(|| Field::new(chunk, index, class, field));
                 }
@@ -203,13 +203,15 @@ impl ColumnSummary {
 
     /// Fails if the numbers of the column `name` may be lists, or versions that a float would change.
     fn check_numbers(&self, name: &str) -> Result<()> {
+        // A `release` may also be an amount, whereas versions may be like `18.04`.
+        let words = list_words(name);
+        let has_versions = words.last().is_some_and(|word| word == "version")
+            || (words == ["release"] && !self.excludes_releases);
         match (&self.first_integer_pair, &self.first_padded_number) {
             (Some(field), _) if !self.excludes_lists => {
                 Err(field.create_error(name, INTEGER_PAIR_CAUSE))
             }
-            (_, Some(field)) if !self.excludes_releases && is_version_name(name) => {
-                Err(field.create_error(name, PADDED_VERSION_CAUSE))
-            }
+            (_, Some(field)) if has_versions => Err(field.create_error(name, PADDED_VERSION_CAUSE)),
             _ => Ok(()),
         }
     }
@@ -231,12 +233,6 @@ fn list_words(name: &str) -> Vec<String> {
     static PATTERN: LazyLock<Regex> =
         LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("the pattern is valid"));
     Vec::from_iter(PATTERN.find_iter(name).map(|it| it.as_str().to_lowercase()))
-}
-
-/// Whether `name` is like `release`, `version`, `python_version` or `appVersion`, but not `conversion`.
-fn is_version_name(name: &str) -> bool {
-    let words = list_words(name);
-    words == ["release"] || words.last().is_some_and(|word| word == "version")
 }
 
 /// Whether `name` is like `date_of_birth`, `orderDay`, `created_at` or the German `Lieferdatum`.
