@@ -180,6 +180,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | A115 | A timestamp without a zone is compared as UTC | Fixed | [1](a115-local-time-is-compared-as-utc.md) |
 | A116 | A Thai or Lao phrase misses its own row | Fixed | [1](a116-phrase-is-cut-inside-a-grapheme.md) |
 | A117 | Words with an empty stem match each other | Fixed | [1](a117-words-with-an-empty-stem.md) |
+| A118 | A Myanmar phrase ends between reordered marks | Open | [1](a118-phrase-ends-between-reordered-marks.md) |
 | A120 | A staged query misses a commit that changed no row | Fixed | [1](a120-staged-query-misses-a-commit.md) |
 | M1 | Cleanup exhausts every leader's memory | Fixed | [1](m1-references-of-retained-versions.md) |
 | M2 | The messages of refused writes are stored whole | Fixed | [1](m2-messages-of-refused-writes.md), [2](m2-value-in-the-error-of-an-import.md) |
