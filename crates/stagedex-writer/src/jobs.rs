@@ -15,6 +15,16 @@ impl WriteLimits {
     /// a job must not wait for memory while it holds some.
     pub async fn run_job<T, F: Future<Output = Result<T>>>(
         &self,
+        start_attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        self.run_job_with_timeout(QUEUE_TIMEOUT, start_attempt)
+            .await
+    }
+
+    /// Like [`Self::run_job`], but fails if a restart must wait for longer than `wait_timeout`.
+    pub async fn run_job_with_timeout<T, F: Future<Output = Result<T>>>(
+        &self,
+        wait_timeout: Duration,
         mut start_attempt: impl FnMut() -> F,
     ) -> Result<T> {
         if MemoryAccount::find_current().is_some() {
@@ -22,15 +32,12 @@ impl WriteLimits {
         }
         self.options
             .memory
-            .run_job(QUEUE_TIMEOUT, start_attempt)
+            .run_job(wait_timeout, start_attempt)
             .await
     }
 
     /// Like [`Self::run_job`], for a step that consumes its input. It fails with `Overloaded` instead.
     pub async fn run_job_once<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
-        if MemoryAccount::find_current().is_some() {
-            return step.await;
-        }
         let mut step = Some(step);
         let start_attempt = || {
             let message = "other work in progress holds the memory that the write needs";
@@ -39,9 +46,7 @@ impl WriteLimits {
                 .ok_or_else(|| Error::new(ErrorKind::Overloaded, message));
             async { step?.await }
         };
-        self.options
-            .memory
-            .run_job(Duration::ZERO, start_attempt)
+        self.run_job_with_timeout(Duration::ZERO, start_attempt)
             .await
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stagedex_core::{
     FileSource, Fragment, FragmentId, FragmentSlice, IndexKind, Key, Result, RowAddress, Schema,
@@ -79,8 +80,11 @@ impl WriteTransaction<'_> {
         text: &str,
     ) -> Result<(RowOffsets, bool)> {
         // Only a second attempt tells a filter that is too large from a temporary lack of memory.
+        // It must not wait for other jobs, since the table's other writes may wait for this one.
         let start_attempt = || Box::pin(self.run_filter_search(manifest, first_id, text));
-        self.limits.run_job(start_attempt).await
+        self.limits
+            .run_job_with_timeout(Duration::ZERO, start_attempt)
+            .await
     }
 
     async fn run_filter_search(
