@@ -16,7 +16,6 @@ use super::keep_alives::{read_write_time, write_keep_alive};
 use super::listing::list_objects;
 use super::references::ReferenceCache;
 use super::summaries::{Summaries, get_summarized_serial};
-use super::unrecorded_restores::record_earlier_restores;
 use crate::format::{
     Checkpoint, is_damage, list_obsolete_checkpoints, map_concurrently, read_listed_head,
 };
@@ -67,8 +66,6 @@ pub(super) struct CleanupState {
     observation_time: Duration,
     ages: ObjectAges,
     references: ReferenceCache,
-    /// See [`record_earlier_restores`].
-    unresolved_restore_id: Option<VersionId>,
 }
 
 impl CleanupState {
@@ -136,9 +133,6 @@ pub(super) async fn run_pass(
     let before = table.read_snapshot().await?;
     check_lineage(table, &before, &objects).await?;
     state.observe_head(&before.stored.head, store.environment().now());
-    if !dry_run {
-        record_earlier_restores(table, &before, &mut state.unresolved_restore_id).await?;
-    }
 
     let planner = Planner {
         table,

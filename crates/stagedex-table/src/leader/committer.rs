@@ -28,8 +28,8 @@ use crate::format::{
     Archive, MetadataStore, Placeholder, StoredHead, StoredManifest, StoredWatermark,
 };
 use crate::{
-    ArchivedOutcomes, CommitRequest, CommitResponse, Head, RestoreRecord, TableCommand,
-    TableResponse, TransactionId,
+    ArchivedOutcomes, CommitRequest, CommitResponse, Head, TableCommand, TableResponse,
+    TransactionId,
 };
 
 const MAX_BATCH_SIZE: usize = 256;
@@ -49,8 +49,6 @@ pub(super) enum Command {
     /// Delays the row changes of all other transactions for a duration.
     Reserve(TransactionId, Duration),
     SetFirstUnreadId(TransactionId, Option<FragmentId>),
-    /// See [`Head::insert_restore`].
-    RecordRestore(u64, RestoreRecord),
 }
 
 pub(super) struct Reply {
@@ -296,10 +294,6 @@ impl Committer {
                 }
                 &Command::SetFirstUnreadId(build, id) => {
                     batch.head.set_first_unread_id(build, id);
-                    Ok(None)
-                }
-                &Command::RecordRestore(incarnation, record) => {
-                    batch.head.insert_restore(incarnation, record);
                     Ok(None)
                 }
                 Command::Cleanup(plan) => batch.apply_cleanup(plan).map(|()| None),

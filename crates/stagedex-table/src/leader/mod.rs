@@ -11,7 +11,6 @@ mod references;
 mod repair;
 mod reservation;
 mod summaries;
-mod unrecorded_restores;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

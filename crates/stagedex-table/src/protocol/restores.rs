@@ -105,38 +105,18 @@ impl Head {
         let Some(latest) = self.latest.filter(|_| !self.restores.is_empty()) else {
             return self.restores.clear();
         };
+        let get_number = |outcome: &Outcome| {
+            let version = outcome.result.as_ref().ok()?.version;
+            (version.incarnation == latest.id.incarnation).then_some(version.number)
+        };
         let first_serial = (self.held_serials.iter().copied())
             .chain(self.long_lease_serials.iter().map(|range| range.start))
             .fold(self.expiry_serial, u64::min);
         let first_retained = (first_serial + 1).saturating_sub(latest.id.incarnation);
-        let first_committed = self.find_first_committed_outcome(archived);
-        let min_number = first_committed.map_or(first_retained, |it| it.number.min(first_retained));
+        let min_number = (archived.filter_map(get_number))
+            .chain(self.recent_outcomes.iter().filter_map(get_number))
+            .fold(first_retained, u64::min);
         self.restores.retain(|it| it.version >= min_number);
-    }
-
-    /// Returns the first version of the current table that has an outcome, recent or `archived`.
-    pub(crate) fn find_first_committed_outcome<'a>(
-        &self,
-        archived: impl Iterator<Item = &'a Outcome>,
-    ) -> Option<VersionId> {
-        let incarnation = self.latest?.id.incarnation;
-        let get_version = |outcome: &Outcome| {
-            let version = outcome.result.as_ref().ok()?.version;
-            (version.incarnation == incarnation).then_some(version)
-        };
-        (archived.filter_map(get_version))
-            .chain(self.recent_outcomes.iter().filter_map(get_version))
-            .min()
-    }
-
-    /// Adds the `record` of an earlier version of the table with `incarnation`, if that is still current.
-    pub(crate) fn insert_restore(&mut self, incarnation: u64, record: RestoreRecord) {
-        if self.check_incarnation(incarnation).is_ok()
-            && let Err(index) =
-                (self.restores).binary_search_by_key(&record.version, |it| it.version)
-        {
-            self.restores.insert(index, record);
-        }
     }
 
     fn find_undoing_restore(
