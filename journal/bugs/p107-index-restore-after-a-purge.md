@@ -10,4 +10,4 @@ Found by an independent test by a model.
 
 **Tests.** `test_restore_of_indexes_after_a_purge_omits_the_erased_value`. `test_restore_of_indexes_after_an_ordinary_compaction_keeps_their_files` shows that other restores stay quick.
 
-**Left.** An independent test by a model found that a restore across a purge by 0.5.0 still brings the value back, since that release marked no purge in its manifests or its head. Counting each of its versions as a purge was rejected: going back from any of its nightly rebuilds would then build whole indexes on one node. Only the purge's outcome has its request, and the node that plans a restore does not read outcomes. That was not tried, and the case has no test.
+**Left.** An independent test by a model found that a restore across a purge by 0.5.0 still brings the value back, since that release marked no purge in its manifests or its head. Counting each of its versions as a purge was rejected: going back from any of its nightly rebuilds would then build whole indexes on one node. Only the purge's outcome has its request, and the node that plans a restore does not read outcomes. That was not tried. `test_restore_of_indexes_after_a_purge_by_release_0_5_omits_the_erased_value` is expected to fail, on a store that 0.5.0 wrote.
