@@ -90,7 +90,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L101 | A `replace` without `since_version` undoes writes | Fixed | [1](l101-replace-without-since-version.md) |
 | L102 | Imports erase stored values | Fixed | [1](l102-column-that-no-snapshot-file-has.md), [2](l102-imports-skip-checks-of-omitted-values.md) |
 | L103 | An Iceberg partition with a special name imports as null | Fixed | [1](l103-iceberg-partition-names.md) |
-| L104 | The repeat of an undone write reports success | Fixed | [1](l104-repeat-of-undone-write.md) |
+| L104 | The repeat of an undone write reports success | Fixed, except for a restore by 0.5.0 | [1](l104-repeat-of-undone-write.md) |
 | L105 | A `replace` reads a group's net effect | Fixed | [1](l105-replace-reads-net-effect-of-group.md) |
 | L106 | Repeated commands and staged appends double rows | Fixed | [1](l106-staged-append-after-restore.md), [2](l106-write-commands-without-a-key.md) |
 | L107 | Values change without an error | Partly fixed | [1](l107-empty-list-in-a-snapshot.md), [2](l107-empty-string-and-nan-become-null.md), [3](l107-numbers-lose-digits.md), [4](l107-ordinary-csv-is-refused.md) |
