@@ -6,7 +6,11 @@ Found by an independent test by a model, in the fix of L118.
 
 **Cause.** The schema was chosen again if an excluded row began to apply, but not if an applied row no longer did.
 
-**Fix.** A request that would change the latest schema starts over when one of its rows no longer applies. An import repeats its round `select`, unless the tasks without such a row require the same schema by themselves. Without that exception, writers that keep superseding a few rows would make a large import read its source in each catch-up, until it failed.
+**Fix.** A request that would change the latest schema starts over when one of its rows no longer applies. An import repeats its round `select`, unless the tasks without such a row require the same schema by themselves.
+
+**A regression of the fix.** An independent test by a model had a steady writer supersede rows of every task. The import then read its source in each catch-up, and failed after nine selections. A discarded row now causes no third selection (`test_import_selects_at_most_twice_under_steady_writes`).
+
+**Open.** A row that is superseded after the second selection began still widens its columns (`test_row_that_is_superseded_after_the_second_selection_widens_no_column`). Each task could return some of the rows that need its schema, and stay valid while one of them applies. That was not tried.
 
 **Tests.** `test_row_that_a_concurrent_write_supersedes_widens_no_column`, `test_row_that_a_write_supersedes_during_an_import_widens_no_column`, and `test_import_selects_once_if_a_task_without_superseded_rows_widens_the_column`, which guards the exception.
 

@@ -23,6 +23,10 @@ use crate::{JobPlan, LoggedBuild, RowSet};
 pub const SELECTION_STAGE: &str = "select";
 pub const REWRITE_STAGE: &str = "rewrite";
 
+/// After this many selections, a further discarded row starts none. Steady writers discard rows of every
+/// task in each catch-up, and a selection can outlast the time for which they wait.
+const MAX_SELECTION_COUNT: usize = 2;
+
 /// The last job of [`SELECTION_STAGE`], and the job of [`REWRITE_STAGE`] that was planned from it.
 pub(crate) struct Selection<'a> {
     select_job: &'a Job,
@@ -52,7 +56,7 @@ impl<'a> Selection<'a> {
         collect_discarded_rows(logged, self.select_job.number)
     }
 
-    /// Whether its schema may depend on one of the rows that are now `discarded`.
+    /// Whether to repeat it, since its schema may depend on one of the rows that are now `discarded`.
     fn is_outdated(
         &self,
         import: &Import,
@@ -61,7 +65,8 @@ impl<'a> Selection<'a> {
     ) -> Result<bool> {
         let mut rows = discarded.clone();
         rows.remove_rows(&self.collect_excluded_rows(view.logged)?);
-        if rows.count_rows() == 0 {
+        let selection_count = view.logged.list_stage_jobs(SELECTION_STAGE).count();
+        if rows.count_rows() == 0 || selection_count >= MAX_SELECTION_COUNT {
             return Ok(false);
         }
         let rounds = list_outputs(list_fragment_jobs(view.logged).chain([self.select_job]));

@@ -281,6 +281,42 @@ def test_import_selects_once_if_a_task_without_superseded_rows_widens_the_column
     assert [row["price"] for row in read_rows(table, 4)] == ["2.0", "3.0", "2.0", "1.5"]
 
 
+def run_import_with_overtaken_selections(testbed, prices):
+    """Import the keys from 10 on with `prices`. During each selection, a write supersedes the next.
+
+    Return the table, and the number of selections.
+    """
+    testbed.start_coordinator()
+    node, worker = testbed.start_query_node(), testbed.start_worker(store_proxy=True)
+    table = node.create_table(STORED_ROWS)
+    rows = [NEWER_ROW | {"id": key, "price": price} for key, price in enumerate(prices, 10)]
+    write_objects(testbed, [STORED_ROWS[1] | {"revision": 1}, *rows])
+    jobs, superseded_keys, lock = [], set(), threading.Lock()
+
+    def count_selections():
+        stages = wait_for("the import", lambda: jobs)[0].status()["stages"]
+        return sum(stage["task_count"] for stage in stages if stage["name"] == "select")
+
+    def supersede_row(request):
+        with lock:
+            key = 9 + count_selections()
+            if key > 9 and key not in superseded_keys:
+                superseded_keys.add(key)
+                table.upsert([NEWER_ROW | {"id": key, "revision": 9}])
+        return request.forward()
+
+    worker.store_proxy.intercept_requests("GET", "incoming", supersede_row)
+    jobs.append(table.import_parquet(IMPORT_PREFIX, mode="upsert", if_greater="revision"))
+    jobs[0].wait()
+    return table, count_selections()
+
+
+def test_import_selects_at_most_twice_under_steady_writes(testbed):
+    table, selection_count = run_import_with_overtaken_selections(testbed, [1.5] * 4)
+    assert selection_count == 2
+    assert [row["price"] for row in read_rows(table)[3:]] == ["9.0", "9.0", "1.5", "1.5"]
+
+
 @pytest.mark.parametrize(("stored_price", "field"), [(None, "NaN"), (2, "NaN"), (2, "1e3")])
 def test_superseded_row_still_shows_that_a_field_is_a_float(
     cluster, table, tmp_path, stored_price, field
