@@ -110,7 +110,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | L121 | An upserting import keeps `day=9` over `day=10` | Fixed | [1](l121-import-orders-objects-by-bytes.md) |
 | L122 | A `replace` lowers a row of a repeated key | Fixed | [1](l122-replace-lowers-a-repeated-key.md) |
 | L123 | An upsert keeps `day=-10` over `day=-9` | Fixed | [1](l123-negative-partitions-apply-by-magnitude.md) |
-| L130 | A row that a concurrent write supersedes widens its columns | Fixed | [1](l130-overtaken-row-widens-columns.md) |
+| L130 | A row that a concurrent write supersedes widens its columns | Partly fixed | [1](l130-overtaken-row-widens-columns.md) |
 | A1 | Queries are answered from another cluster | Fixed | [1](a1-answers-from-another-cluster.md) |
 | A2 | Low recall for appended rows that the model does not describe | Fixed | [1](a2-dense-and-drifted-rows.md), [2](a2-sample-grouped-unlike-rows.md) |
 | A3 | Huge and subnormal vectors are misranked or omitted | Fixed | [1](a3-overflowing-distances.md), [2](a3-subnormal-vector.md) |
