@@ -29,7 +29,8 @@ pub(crate) struct Demand<S> {
     /// The part of `groups` that is needed and not settled, in load order. [`crate::settled_set`] sets it.
     pub resources: Vec<Arc<Resource<S>>>,
     pub includes_columns: bool,
-    /// Whether the node has loaded all that searches of the shard need, in some version.
+    /// Whether the shard is of the committed layout, and the node has loaded all that its searches
+    /// need, in some version.
     pub is_served: bool,
     /// Whether its new files came with the announcement.
     pub is_attached: bool,

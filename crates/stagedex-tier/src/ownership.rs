@@ -171,10 +171,11 @@ impl Ownership {
                         spares_read_columns: view.defers_displacement
                             || (find_role(&shard).is_some() && replaces_index(view)),
                         read_columns: read_columns.clone(),
-                        is_served: self
-                            .held_shards
-                            .get(&shard)
-                            .is_some_and(|it| it.state == ShardState::Loaded),
+                        // The state of an announced layout results from the plan, so it must not
+                        // change the plan's priorities.
+                        is_served: served.is_some_and(|it| it.shard_count == shard.shard_count)
+                            && (self.held_shards.get(&shard))
+                                .is_some_and(|it| it.state == ShardState::Loaded),
                         key: DemandKey { shard, revision },
                         is_staged: view.is_staged,
                         // Without queries, a commit need not wait for columns.

@@ -92,6 +92,15 @@ fn answers_are_correct_under_faults_and_the_tier_recovers() {
     });
 }
 
+/// In these runs, a node lacks room for two announcements of a new layout. Its plans alternated
+/// without end, so that the simulated time stopped (H141).
+#[test]
+fn plan_of_two_announced_layouts_reaches_a_fixed_point() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send([8_000_418, 8_000_609, 8_000_863].map(run_seed)));
+    receiver.recv_timeout(300 * SECOND).unwrap();
+}
+
 #[test]
 fn seed_replays_identically() {
     run_seeds(0..2, |seed| assert_eq!(run_seed(seed), run_seed(seed)));
