@@ -12,3 +12,5 @@ Found by an independent test by a model. A second one found the other symptoms, 
 **Tests.** `test_staged_build_survives_a_purge_of_another_index`, `purge_does_not_wait_for_a_staged_build_which_indexes_the_moved_rows`, which replaces a simulation that expected the conflict, `purge_and_publication_both_commit_in_any_order`, and the last three of `test_erasure.py`. Of 60 publications at random times during purges, beside appends, all committed, and so did the purges.
 
 **Cost.** A build or import that is still staged `--version-retention` after a purge ends in `conflict`. With the default retention and timeout, none is. A purge takes longer by the index that it adopts. The head has the optional field `first_purges`.
+
+**Open, from an independent test by a model.** After three stale commits, a build clears `requires_segments`, and the head then skips `has_outdated_plan` too. So a purge that a fourth publication overtakes between its seal and its swap ends in `conflict`, or, if it compacts nothing, commits without rebuilding that index. It took a proxy that held the seal; 50 random races did not show it. That limit should apply only to imports. The change was not tried.
