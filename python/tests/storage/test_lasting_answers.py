@@ -150,6 +150,22 @@ def test_repair_keeps_a_head_whose_drives_are_offline(testbed):
     assert repair.result().require_success()["state"] == "intact"
 
 
+def test_repair_during_an_outage_of_reads_discards_no_version_or_key(testbed):
+    coordinator = testbed.start_coordinator(store_proxy=True)
+    table = coordinator.create_table(auto_index=False)
+    for key in range(70):
+        table.add([{"id": key}], idempotency_key=str(key))
+    coordinator.stop()
+    error = create_store_error(503, "SlowDownRead")
+    coordinator.store_proxy.intercept_requests("GET", f"/tables/{TABLE}/metadata/", lambda _: error)
+    coordinator.start().wait_until_ready()
+    response = coordinator.send_post("repair", {}, timeout=SLOW_TIMEOUT)
+    assert response.status == 503, response
+    coordinator.store_proxy.clear_fault()
+    assert table.add([{"id": 2}], idempotency_key="2")["version"] == 4
+    assert len(table.list_versions()) == 71
+
+
 def test_query_node_starts_on_a_store_that_accepts_no_write(testbed):
     table = testbed.start_coordinator().create_table([{"id": 1}])
     proxy = testbed.create_proxy(testbed.store)

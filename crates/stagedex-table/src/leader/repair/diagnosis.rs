@@ -5,7 +5,9 @@ use std::sync::Arc;
 use stagedex_core::{Error, Result};
 
 use crate::Head;
-use crate::format::{Archive, Checkpoint, StoredHead, Watermark, is_damage, read_listed_head};
+use crate::format::{
+    Archive, Checkpoint, MetadataStore, StoredHead, Watermark, is_damage, read_listed_head,
+};
 use crate::leader::TableHandle;
 
 /// How [`Diagnosis::base`] relates to the table's last head.
@@ -53,11 +55,16 @@ fn separate_damage<T>(result: Result<T>) -> Result<Result<T>> {
 }
 
 pub(super) async fn diagnose_table(table: &TableHandle) -> Result<Diagnosis> {
-    let metadata = &table.create_repair_metadata();
+    let metadata = &table.metadata;
     let (store, path) = (&metadata.store, metadata.layout.get_head_path());
     // It is read before the content, so that the repair cannot replace a later, intact head.
     let mut version = store.read_object_version(&path).await?;
-    let stored = separate_damage(metadata.read_head_or_placeholder(None).await)?;
+    // Other unreadable objects fail the repair, which would otherwise discard their versions and keys.
+    let head_metadata = MetadataStore {
+        store: store.with_unreadable_records_as_damage(),
+        ..metadata.clone()
+    };
+    let stored = separate_damage(head_metadata.read_head_or_placeholder(None).await)?;
     let snapshot = table.last_snapshot.borrow().clone();
     let (mut head, mut base_kind) = match &snapshot {
         Some(it) if it.stored.version == version => (it.stored.head.clone(), BaseKind::Current),

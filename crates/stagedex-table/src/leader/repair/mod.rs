@@ -23,29 +23,19 @@ use self::plan::plan_repair;
 pub use self::report::{RepairCandidate, RepairOptions, RepairReport, RepairState};
 use super::TableHandle;
 use crate::Head;
-use crate::format::{MetadataStore, Placeholder};
+use crate::format::Placeholder;
 
 const MAX_ATTEMPT_COUNT: usize = 16;
 
 /// Fails unless the store shows that no later leader has been elected. A damaged head cannot show that.
 pub type LeaseCheck<'a> = dyn Fn() -> BoxFuture<'a, Result<()>> + Send + Sync + 'a;
 
-impl TableHandle {
-    /// Only a repair takes an object that the store cannot read for damaged.
-    fn create_repair_metadata(&self) -> MetadataStore {
-        MetadataStore {
-            store: self.metadata.store.with_unreadable_records_as_damage(),
-            ..self.metadata.clone()
-        }
-    }
-}
-
 pub(super) async fn run_repair(
     table: &TableHandle,
     options: &RepairOptions,
     check_lease: &LeaseCheck<'_>,
 ) -> Result<RepairReport> {
-    let metadata = &table.create_repair_metadata();
+    let metadata = &table.metadata;
     let mut inventory = Inventory::default();
     let mut unconfirmed: Vec<(Head, RepairReport)> = Vec::new();
     // A placeholder hides the damage from later attempts.

@@ -41,17 +41,18 @@ impl Planner<'_> {
         committed.retain(|(_, version)| version.incarnation == incarnation);
         committed.sort_by_key(|&(_, version)| version);
 
-        let (mut manifests, metadata) = (Vec::new(), self.table.create_repair_metadata());
+        let mut manifests = Vec::new();
         for (mut versions, is_committed) in [(undecided, false), (committed, true)] {
             versions.retain(|&(id, version)| self.is_retainable(version.serial(), id));
             for (id, version) in versions.into_iter().rev().take(MAX_CANDIDATE_COUNT) {
-                let stored = match StoredManifest::load(&metadata, id, version, None).await {
-                    Err(error) if is_damage(&error) => {
-                        self.report.errors.push(error.message);
-                        continue;
-                    }
-                    result => result?,
-                };
+                let stored =
+                    match StoredManifest::load(&self.table.metadata, id, version, None).await {
+                        Err(error) if is_damage(&error) => {
+                            self.report.errors.push(error.message);
+                            continue;
+                        }
+                        result => result?,
+                    };
                 self.report.candidates.push(self.describe_candidate(
                     id,
                     &stored.manifest,
