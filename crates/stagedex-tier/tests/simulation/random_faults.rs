@@ -101,6 +101,13 @@ fn plan_of_two_announced_layouts_reaches_a_fixed_point() {
     receiver.recv_timeout(300 * SECOND).unwrap();
 }
 
+/// An expected failure (H142): the node's own record is lost too, so no other node finds it.
+#[test]
+#[should_panic(expected = "errors: []")]
+fn known_issue_node_that_starts_beside_damaged_records_joins_within_30_seconds() {
+    run_seed(8_000_679);
+}
+
 #[test]
 fn seed_replays_identically() {
     run_seeds(0..2, |seed| assert_eq!(run_seed(seed), run_seed(seed)));
