@@ -32,3 +32,7 @@ Found by an independent test by a model. pandas with `double_precision=15` write
 Both writers round up or down, but not always to the nearest. In 240,000 values of pandas the error was at most 0.5625 of the last digit, and in 300,000 of Java 17 it was below 1. `is_faithful_rounding` accepts an error below 1. Allowing exactly 1 would round `9007199254740993.0` again, and allowing every notation would store the amount `99999999999999.99` as `...98`.
 
 `test_json_takes_the_floats_of_pandas` and `test_csv_takes_a_float_of_java_17` failed without it. Only a number that was refused before pays for the exact comparison. A true decimal that is this close to a float, such as `9.192015607585248`, is now stored as that float.
+
+## Regression: names of versions were split wrongly
+
+Found by an independent test by a model. A regular expression split `OSVersion` into `osv` and `ersion`, so its `3.10` became 3.1. It also dropped digits, so amounts under `release_2024` were refused. The `heck` crate now splits the name. Three cases in `test_csv.py` failed before.

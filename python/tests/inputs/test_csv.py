@@ -432,7 +432,9 @@ def test_date_that_may_be_a_code_is_refused_under_the_name_of_a_date(read_refusa
     assert f'row 0 (line 2), column "{name}": found "{field}", but the column has dates' in error
 
 
-@pytest.mark.parametrize("name", ["release", "VERSION", "python_version", "appVersion"])
+@pytest.mark.parametrize(
+    "name", ["release", "VERSION", "python_version", "appVersion", "OSVersion"]
+)
 def test_version_cannot_lose_a_trailing_zero(table, write_csv, read_refusal, name):
     content = f"id,{name}\n1,3.11\n2,3.10\n"
     assert f'row 1 (line 3), column "{name}": found "3.10", which would' in read_refusal(content)
@@ -449,6 +451,8 @@ def test_version_cannot_lose_a_trailing_zero_beside_a_leading_one(read_refusal):
     [
         ("conversion", ["3.10", "3.11"], float),
         ("co2_release", ["3.10", "3.11"], float),
+        ("release_2024", ["1.50", "2.25"], float),
+        ("score_version1", ["1.50", "2.25"], float),
         ("version", ["1.0", "2.0", "2.5"], float),
         ("version", ["1.00", "2.00"], float),
         ("release", ["2.05", "1.50"], float),

@@ -2,10 +2,9 @@
 //! make a column of numbers or dates text.
 
 use std::collections::HashMap;
-use std::sync::LazyLock;
 
 use arrow_array::cast::AsArray;
-use regex::Regex;
+use heck::ToSnakeCase;
 use stagedex_core::{Column, Error, Result};
 
 use super::csv::{FieldKind, decode_rows, open_records};
@@ -230,9 +229,7 @@ impl ColumnSummary {
 
 /// Returns the words of `name`, which may be in camel case, in lowercase.
 fn list_words(name: &str) -> Vec<String> {
-    static PATTERN: LazyLock<Regex> =
-        LazyLock::new(|| Regex::new("[A-Z]?[a-z]+|[A-Z]+").expect("the pattern is valid"));
-    Vec::from_iter(PATTERN.find_iter(name).map(|it| it.as_str().to_lowercase()))
+    Vec::from_iter(name.to_snake_case().split('_').map(String::from))
 }
 
 /// Whether `name` is like `date_of_birth`, `orderDay`, `created_at` or the German `Lieferdatum`.
