@@ -1,4 +1,4 @@
-# The brief's test and the writes of 2.2 billion rows, on 400 workers
+# The main job and the writes of 2.2 billion rows, on 400 workers
 
 ## Questions for separate machines
 
@@ -10,7 +10,7 @@ Written before the cluster started. The gains of [the build's placement](fleet-c
 
 The fleet is that of the earlier figures: 100 machines of 4 cores with four one-thread workers each, 48 stores of 2 cores, and 24 query nodes, 3 coordinators and a client of 8. The limit is 280 core-hours.
 
-## The brief's test
+## The main job
 
 **Both targets are missed.** Each run is `run scenario --task-row-count 7500` at 5,000 queries a second, with 6 workers killed and 6 paused for 40 s, 1.5% of the rows appended, a racing build and cleanup. The queries end 8 s after the commit. Both programs have thin LTO, and ran side by side on their own stores, one idle while the other was measured. The table has every run, in order.
 

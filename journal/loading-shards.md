@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the brief's test, 50 million rows on 400 workers, the last task ended at 23 s and the commit came at 49. The build had
+In the main job, 50 million rows on 400 workers, the last task ended at 23 s and the commit came at 49. The build had
 chosen 2 shards, so each of 24 nodes loaded 7 GB at about 200 MB/s. The target for the whole job is 20 s.
 
 ## The limit is a node's own link
@@ -46,7 +46,7 @@ query crosses twice if it asks another node. It shows only that such queries dep
 | CPU a query, ms | 3.4, 3.1, 3.1 | 5.1, 5.7, 5.1 | 8.7, 9.3, 8.7 |
 
 **A shard costs each query 0.9 ms here,** on contended cores and with the nodes' idle work. On a fleet at 5,000 a second it was
-[0.45 ms](shard-count.md): 4.8 ms in 3 shards and 7 in 8. So the brief's test pays about 60% more CPU time for each query, for good, to commit
+[0.45 ms](shard-count.md): 4.8 ms in 3 shards and 7 in 8. So the main job pays about 60% more CPU time for each query, for good, to commit
 about 20 s sooner. [Earlier fleets](fleet-loading.md#50m-x-64-on-128-workers) with 8 shards committed 3 to 9 s after the last task when their hosts were calm, at a p99 of 30 to 50 ms.
 
 ## The rule that was tried

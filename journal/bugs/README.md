@@ -2,7 +2,7 @@
 
 The state of every known bug. L is lost or changed data, A a wrong answer, M a crash, memory or security, H a failed query or a hang, and P another broken promise. K are those that the project had recorded before, and that no other row covers. Nearly all were found by an independent test by a model.
 
-A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75, A109 and H111 are Rust tests. The exceptions are K21, K23, K24 and P104, which are gaps in measurements, tests and documents, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
+A bug that is not wholly fixed has a line in the [known issues](../../README.md#known-issues), and a test in `python/tests/known_issues` that is expected to fail and names its ID; those of L75, A100, A109, H111, H112 and H142 are Rust tests. The exceptions are K21, K23 and K24, which are gaps in measurements and tests, and the remainders that the known issues mark. [What the fixes cost](costs.md) has the figures.
 
 | ID | Subject | State | Causes |
 | --- | --- | --- | --- |
@@ -243,7 +243,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H30 | An invalid Python query waits for an unreachable store | Fixed | [1](h30-invalid-query-waits-for-the-store.md) |
 | H31 | Queries of near-duplicates fail during a store outage | Partly fixed | [1](h31-exact-ranking-in-an-outage.md) |
 | H32 | A merge with a long task never commits | Fixed | [1](h32-merge-with-a-long-task.md) |
-| H33 | Large uncached results block cached queries | Partly fixed; see H103 | [1](h33-result-memory-blocked-cached-queries.md), [pool](../memory-pool.md) |
+| H33 | Large uncached results block cached queries | Fixed; see also H103 | [1](h33-result-memory-blocked-cached-queries.md), [pool](../memory-pool.md) |
 | H34 | A short pause in an outage blocks cached queries | Fixed | [1](h34-pause-during-an-outage.md) |
 | H35 | A creation restarts its own wait for a dropped name | Fixed | [1](h35-creation-restarted-its-wait.md) |
 | H40 | One damaged listing refuses a healthy table's writes | Fixed | [1](h40-damaged-listing-refuses-writes.md) |
@@ -273,11 +273,11 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H100 | One write makes its whole group commit alone | Fixed | [1](h100-one-write-stalls-its-group.md) |
 | H101 | A `replace` with `if_greater` never ends | Fixed | [1](h101-catch-ups-of-a-replace.md) |
 | H102 | `auto_index` hangs without workers, and starves builds | Fixed | [1](l112-files-lost-while-a-build-waits.md), [2](h114-merges-starve-builds.md) |
-| H103 | One kind of query fails the others | Fixed | [1](h103-waiting-queries-hold-slots.md) |
+| H103 | One kind of query fails the others | Fixed; in an outage, a query that needs the store waits for its `timeout_ms` by design | [1](h103-waiting-queries-hold-slots.md) |
 | H104 | The wait before a commit covers the wrong files | Fixed | [1](h104-commit-waits-for-the-wrong-files.md) |
 | H105 | Writes starve behind pins and each other | Fixed | [1](h105-writes-starve.md) |
 | H106 | Clients do not leave a paused node | Fixed, except behind a load balancer | [1](h106-clients-and-silent-nodes.md) |
-| H107 | Placement unloads what is being queried | Fixed | [1](h107-missing-file-ejects-nodes.md) |
+| H107 | Placement unloads what is being queried | Fixed; beside an oversized table, a later one gets only one owner | [1](h107-missing-file-ejects-nodes.md) |
 | H108 | A nearly full file store blocks a drop | Fixed | [1](h108-full-file-store.md) |
 | H109 | A lasting answer counts as an endless outage | Partly fixed | [1](h109-lasting-answers.md) |
 | H110 | A cancelled step leaves things behind | Fixed | [1](h110-steps-leave-things-behind.md) |
@@ -302,6 +302,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | H130 | The upgrade fails open imports with a decoding error | They fail with their remedy | [1](h130-upgrade-fails-open-imports.md) |
 | H131 | `verify` starts over after an outage | Fixed | [1](h131-verify-starts-over.md) |
 | H140 | A summary that cannot be stored stops cleanup | Fixed | [1](h140-summary-blocks-cleanup.md) |
+| H141 | A query node plans its loads again without end | Fixed | [1](h141-load-plans-alternate.md) |
+| H142 | A node that starts beside damaged records stays alone for 90 s | Open | [1](h142-node-beside-damaged-records.md) |
 | P1 | Versions never expire | Fixed | [1](p1-auto-index-without-workers.md), [2](p1-expiry-across-leaders.md), [3](p1-lowered-pin-ttl.md), [4](p1-short-terms-and-long-histories.md) |
 | P2 | `auto_index` rewrites large files, or unbalances shards | Fixed | [1](p2-auto-index-moves-rows-to-one-shard.md), [2](p2-auto-index-rewrites-large-files.md) |
 | P3 | A repeat with the same key gets a conflict | Fixed | [1](p3-python-bytes-of-equal-rows.md), [2](p3-repeats-of-drop-and-aborted-append.md) |
@@ -356,7 +358,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P101 | Valid lakehouse tables are refused | Fixed | [1](../lakehouse-metadata.md), [2](p101-valid-tables-are-refused.md) |
 | P102 | Valid queries are refused | Partly fixed | [1](p102-valid-queries-are-refused.md) |
 | P103 | Ordinary writes are refused | Partly fixed | [1](p103-ordinary-writes-are-refused.md) |
-| P104 | The nightly scripts ignore a failed check; documents contradict each other | Partly fixed | [1](p104-nightly-scripts.md) |
+| P104 | The nightly scripts ignore a failed check; documents contradict each other | Fixed | [1](p104-nightly-scripts.md) |
 | P105 | A widening breaks a filter on two columns | Fixed | [1](p105-comparison-of-two-columns.md) |
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Fixed, except for a purge by 0.5.0 | [1](p107-index-restore-after-a-purge.md) |

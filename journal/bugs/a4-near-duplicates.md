@@ -47,3 +47,5 @@ A generator of one-hot and sparse tables, with 1 to 8 shards and 150 queries eac
 **Test.** `copies_of_one_hot_rows_tie_in_all_shards`, `exact_value_overlaps_the_estimate_of_another_shard_behind_one_of_its_own`.
 
 **Cost.** Eight bytes in a shard's response for each exactly ranked row, up to twice the limit. A query that one shard ranked exactly is more often repeated in all. Other queries are unchanged.
+
+**The cost of tying unindexed rows.** An independent test by a model left 20,000 of 60,000 rows of 1,536 dimensions unindexed. A `cosine` query took 38 ms of CPU instead of 30 at a limit of 100, 164 instead of 69 at 1,000, and 1,009 instead of 241 at 10,000. Under `dot` the last was 1,830 instead of 215. Peak memory was equal, and no query timed out.
