@@ -200,6 +200,23 @@ async fn job_that_fits_without_another_job_and_the_overhead_is_not_too_large() {
 }
 
 #[tokio::test]
+async fn job_without_a_wait_timeout_waits_for_the_overhead_but_not_for_another_job() {
+    let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
+    let start_attempt = async || allocate_reserved(40 * MIB).map(drop);
+    let run_job = || pool.run_job_with_timeouts(Duration::ZERO, WAIT_TIMEOUT, start_attempt);
+    pool.record_overhead(30 * MIB);
+    let mut waiting_job = Box::pin(run_job());
+    assert!((&mut waiting_job).now_or_never().is_none());
+    pool.record_overhead(0);
+    assert_eq!(waiting_job.await, Ok(()));
+
+    let account = pool.create_account();
+    let _buffer = account.charge_call(|| allocate_reserved(30 * MIB)).unwrap();
+    let result = tokio::time::timeout(WAIT_TIMEOUT / 2, run_job()).await;
+    assert_eq!(result.unwrap().unwrap_err().kind, ErrorKind::Overloaded);
+}
+
+#[tokio::test]
 async fn waiting_job_has_priority_over_later_large_jobs_until_its_claim_expires() {
     let (_guard, pool) = (ALLOCATOR_LOCK.lock().await, MemoryPool::new(LIMIT_BYTES));
     let earlier_account = pool.create_account();

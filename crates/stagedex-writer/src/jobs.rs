@@ -17,14 +17,16 @@ impl WriteLimits {
         &self,
         start_attempt: impl FnMut() -> F,
     ) -> Result<T> {
-        self.run_job_with_timeout(QUEUE_TIMEOUT, start_attempt)
+        self.run_job_with_timeouts(QUEUE_TIMEOUT, QUEUE_TIMEOUT, start_attempt)
             .await
     }
 
-    /// Like [`Self::run_job`], but fails if a restart must wait for longer than `wait_timeout`.
-    pub async fn run_job_with_timeout<T, F: Future<Output = Result<T>>>(
+    /// Like [`Self::run_job`], but waits up to `wait_timeout` for other jobs, and up to
+    /// `overhead_timeout` for the end of fragmentation.
+    pub async fn run_job_with_timeouts<T, F: Future<Output = Result<T>>>(
         &self,
         wait_timeout: Duration,
+        overhead_timeout: Duration,
         mut start_attempt: impl FnMut() -> F,
     ) -> Result<T> {
         if MemoryAccount::find_current().is_some() {
@@ -32,7 +34,7 @@ impl WriteLimits {
         }
         self.options
             .memory
-            .run_job(wait_timeout, start_attempt)
+            .run_job_with_timeouts(wait_timeout, overhead_timeout, start_attempt)
             .await
     }
 
@@ -46,7 +48,7 @@ impl WriteLimits {
                 .ok_or_else(|| Error::new(ErrorKind::Overloaded, message));
             async { step?.await }
         };
-        self.run_job_with_timeout(Duration::ZERO, start_attempt)
+        self.run_job_with_timeouts(Duration::ZERO, Duration::ZERO, start_attempt)
             .await
     }
 }

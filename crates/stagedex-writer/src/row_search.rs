@@ -13,6 +13,7 @@ use stagedex_scalar::{ColumnIndex, Filter, select_rows};
 use stagedex_table::Manifest;
 
 use crate::deletion_files::{RowOffsets, collect_stored_rows, contains_row, insert_row};
+use crate::edit_queues::QUEUE_TIMEOUT;
 use crate::key_cache::{KeyCache, hash_key};
 use crate::key_lookup_plan::MIN_FRAGMENT_ROW_COUNT;
 use crate::key_set::{KeyMatch, KeySet};
@@ -80,10 +81,15 @@ impl WriteTransaction<'_> {
         text: &str,
     ) -> Result<(RowOffsets, bool)> {
         // Only a second attempt tells a filter that is too large from a temporary lack of memory.
-        // It must not wait for other jobs, since the table's other writes may wait for this one.
+        // It never waits for other jobs, since its claim on their memory would delay later writes. It
+        // waits for fragmentation without a claim, unless the table's other writes wait for its rebase.
+        let overhead_timeout = match self.has_stale_commit() {
+            true => Duration::ZERO,
+            false => QUEUE_TIMEOUT,
+        };
         let start_attempt = || Box::pin(self.run_filter_search(manifest, first_id, text));
         self.limits
-            .run_job_with_timeout(Duration::ZERO, start_attempt)
+            .run_job_with_timeouts(Duration::ZERO, overhead_timeout, start_attempt)
             .await
     }
 

@@ -140,6 +140,11 @@ impl<'a> WriteTransaction<'a> {
             previous_time.is_some_and(|time| now - time > MAX_INDEXING_REBASE_DURATION);
     }
 
+    /// Whether a commit has been stale, after which the leader may delay other writers for this one.
+    pub fn has_stale_commit(&self) -> bool {
+        self.rebase_timer.lock().last_stale_time.is_some()
+    }
+
     /// Cleanup removes the files of a closed transaction, and the versions that it held. So if `result`
     /// reports damage and the transaction has been aborted, this returns the cause of that instead.
     pub async fn explain_damage<T>(&self, result: Result<T>) -> Result<T> {

@@ -99,17 +99,11 @@ def test_lone_delete_whose_filter_exceeds_the_memory_gets_413(testbed):
     node = start_small_node(testbed, *[rows] * 100)
     patterns = (f"code LIKE '%{index:04}{'_' * 1015}'" for index in range(950))
     request = {"filter": " OR ".join(patterns)}
-
-    def send_delete():
-        """Return the status, or None after a refusal that names the node's fragmentation."""
-        response = node.send_post("delete", request, timeout=WRITE_TIMEOUT)
-        return None if "fragmented" in str(response.body) else response.status
-
     statuses = []
     for _ in range(3):
         # The heaps of this query's threads lower the pool's limit for a while. The compiled patterns
         # fill the pool in small steps, so after their refusal they appear to fit.
         send_long_query(node, limit=100_000, columns=["body"]).require_success()
-        statuses.append(poll_until(send_delete, WRITE_TIMEOUT))
+        statuses.append(node.send_post("delete", request, timeout=WRITE_TIMEOUT).status)
     assert_within_memory_limit(node)
     assert statuses == [413] * 3

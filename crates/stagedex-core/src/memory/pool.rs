@@ -194,6 +194,18 @@ impl MemoryPool {
     pub async fn run_job<T, F: Future<Output = Result<T>>>(
         &self,
         wait_timeout: Duration,
+        start_attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        self.run_job_with_timeouts(wait_timeout, wait_timeout, start_attempt)
+            .await
+    }
+
+    /// Like [`Self::run_job`], but `wait_timeout` limits only the wait for other jobs. A job that only
+    /// [`Self::record_overhead`] keeps from fitting repeats for up to `overhead_timeout`.
+    pub async fn run_job_with_timeouts<T, F: Future<Output = Result<T>>>(
+        &self,
+        wait_timeout: Duration,
+        overhead_timeout: Duration,
         mut start_attempt: impl FnMut() -> F,
     ) -> Result<T> {
         let job_id = self.create_job_id();
@@ -214,7 +226,7 @@ impl MemoryPool {
             }
             if refusal.is_caused_by_overhead {
                 overhead_wait += OVERHEAD_RETRY_INTERVAL;
-                if overhead_wait > wait_timeout {
+                if overhead_wait > overhead_timeout {
                     return Err(refusal.error);
                 }
                 tokio::time::sleep(OVERHEAD_RETRY_INTERVAL).await;
