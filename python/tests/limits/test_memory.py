@@ -284,14 +284,18 @@ def test_query_that_fitted_still_fits_after_a_phrase_search_of_a_long_row(testbe
     create_long_rows(testbed, 40_000)
     query = {"limit": 40_000, "columns": ["body"]}
     send_long_query(small_node, **query).require_success()
-    initial_bytes = measure_working_bytes(small_node)
     # Its two lists of positions take 60 MiB each.
     phrase = {"phrase": "a a a", "consistency": "strong"} | LONG_TIMEOUT_FIELD
     response = small_node.send_post("/v1/tables/phrases/query", phrase, timeout=LONG_TIMEOUT)
     assert len(response.require_success()["rows"]) == 1
-    added_bytes = measure_working_bytes(small_node) - initial_bytes
-    assert send_long_query(small_node, **query).status == 200
-    assert added_bytes < 60 << 20
+
+    def has_freed_positions():
+        """A sample can include a job that is ending. The query keeps idle threads from exiting."""
+        working_bytes = measure_working_bytes(small_node)
+        assert send_long_query(small_node, **query).status == 200
+        return working_bytes < 60 << 20
+
+    assert poll_until(has_freed_positions, 120)
 
 
 def test_large_queries_beside_a_fragmented_cache_stay_within_the_limit(testbed):

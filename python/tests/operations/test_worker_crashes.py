@@ -1,6 +1,7 @@
 """Workers that end one after another while they run the only task of an import."""
 
 import queue
+import re
 import signal
 import threading
 
@@ -8,8 +9,10 @@ import pyarrow as pa
 import pytest
 from harness import HANG_TIMEOUT, IMPORT_PREFIX, encode_parquet, poll_until
 
-FLEET_SIZE = 3
-MAX_KILL_COUNT = 12
+# A worker stays idle even while one is replaced and the task has a backup attempt.
+FLEET_SIZE = 5
+MAX_CONSECUTIVE_LOSS_COUNT = 12
+MAX_KILL_COUNT = 128
 
 
 @pytest.mark.parametrize(
@@ -41,7 +44,11 @@ def test_only_workers_that_abort_fail_a_build(testbed, signal_number, expected_s
 
 
 def test_task_whose_workers_are_killed_without_a_report_fails_its_build(testbed):
-    """SIGKILL stands for the kernel's. It hits only the task's workers, and never an idle one."""
+    """SIGKILL stands for the kernel's. It hits only the task's workers, and never an idle one.
+
+    The leader counts again if an isolated attempt outlives the lost ones, as on a busy machine. So
+    this checks the count in its error, and the simulation bounds the total of killed workers.
+    """
     coordinator = testbed.start_coordinator()
     testbed.write_object("incoming/rows.parquet", encode_parquet(pa.table({"id": [1, 2]})))
     is_released, workers, reader_indexes = threading.Event(), [], queue.Queue()
@@ -72,4 +79,7 @@ def test_task_whose_workers_are_killed_without_a_report_fails_its_build(testbed)
         if worker.is_running():
             worker.stop()
             start_worker()
-    assert job.status()["state"] == "failed"
+    status = job.status()
+    assert status["state"] == "failed", status
+    loss_count = int(re.search(r"disconnected (\d+) times in a row", status["error"])[1])
+    assert loss_count <= MAX_CONSECUTIVE_LOSS_COUNT, status
