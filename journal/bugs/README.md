@@ -208,7 +208,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | M24 | Han text without separators exceeds a worker's memory limit | Fixed | [1](m24-chinese-without-separators.md), [2](m11-long-rows-by-real-bytes.md), [3](m102-writes-outside-the-pool.md) |
 | M25 | Loads take far more memory than their results | Fixed | [1](m25-loading-key-orders.md), [pool](../memory-pool.md) |
 | M100 | Lakehouse metadata aborts every worker | Partly fixed | [1](m100-lakehouse-metadata.md), [2](m100-task-that-ends-its-workers.md) |
-| M101 | Queries allocate outside the pool | Fixed | [1](m101-queries-outside-the-pool.md) |
+| M101 | Queries allocate outside the pool | Partly fixed | [1](m101-queries-outside-the-pool.md) |
 | M102 | Writes are outside the pool | Partly fixed | [1](m102-writes-outside-the-pool.md) |
 | M103 | Work outlives its request | Fixed | [1](m103-wide-csv-blocks-writes.md), [2](m103-queries-after-their-timeout.md), [3](m102-writes-outside-the-pool.md) |
 | M104 | Tokens and values reach errors and logs | Fixed | [1](m104-session-token.md), [2](m104-values-in-errors-and-logs.md) |
@@ -366,7 +366,7 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
 | P110 | A timestamp fails a staged text index | Fixed | [1](p110-staged-text-index-of-nulls.md) |
 | P111 | Files must agree on a very large struct | Open | [1](p111-struct-that-exceeds-the-example.md) |
-| N6 | A head's impossible counter makes cleanup delete the table | Fixed | [1](n6-counters-of-a-head.md) |
+| N6 | A head's impossible counter makes cleanup delete the table | Partly fixed | [1](n6-counters-of-a-head.md) |
 | N9 | The leader's heap grows under writes | No bug | [1](n9-growth-under-writes.md) |
 | N10 | Idle connections take all descriptors of the file store | Fixed | [1](n10-descriptors-of-the-file-store.md) |
 | N11 | The start-up probe misses one coordinator's proxy | Fixed | [1](n11-probe-misses-a-proxy.md) |

@@ -25,4 +25,4 @@ The last is what is left of M11.
 
 **Regression.** An independent test by a model found that 31.5 MiB under `ngram3`, after 3,000 short rows, then took 570 MiB of 512. The estimate assumed occurrences of 4 bytes, but other rows in the part, or 33 columns, widen them to 8. A long row is now its own step, and the estimate uses the size from `OccurrenceLayout`. That row commits within 439 MiB, at the cost of one more part. `test_ngram_row_with_other_rows_or_columns_stays_within_the_limit` covers both cases.
 
-**Left then, and [since fixed](m11-long-rows-by-real-bytes.md).** A worker of 256 MiB refuses rows that 0.3.0 indexed: 12 MiB of one letter under `ngram3` (within 182 MiB), and 14 MiB of 30 Han characters under `chinese` (121 MiB). Since the fix of [M24](m24-chinese-without-separators.md), it also refuses 6 and 7 MiB of Chinese words, which it had committed within 213 MiB. That fix stays, because 7 MiB of random Han characters took 286 MiB without it. The estimate was not lowered again, as the first reduction let a worker exceed its limit. `test_chinese_row_that_fits_its_worker_is_indexed` is expected to fail.
+**Left then, and [since fixed](m11-long-rows-by-real-bytes.md).** A worker of 256 MiB refuses rows that 0.3.0 indexed: 12 MiB of one letter under `ngram3` (within 182 MiB), and 14 MiB of 30 Han characters under `chinese` (121 MiB). Since the fix of [M24](m24-chinese-without-separators.md), it also refuses 6 and 7 MiB of Chinese words, which it had committed within 213 MiB. That fix stays, because 7 MiB of random Han characters took 286 MiB without it. The estimate was not lowered again, as the first reduction let a worker exceed its limit. `test_chinese_row_that_fits_its_worker_is_indexed` showed it, and now passes.

@@ -14,4 +14,6 @@ Found by an independent test by a model.
 
 **Tests.** `operations/test_worker_crashes.py`; simulated-cluster: `builds::worker_crashes`, where the limit for a task without a report fell from 128 workers to 12; build: `task_fails_its_build_after_six_workers_only_if_their_last_report_is_a_crash`, `disconnects_fail_a_build_only_if_32_are_a_second_apart`, `leases_on_connections_that_closed_at_once_fail_no_build`, `worker_that_only_reconnects_fails_a_build_after_32_lost_leases`, `long_error_keeps_its_start_and_its_end`.
 
+The test with processes first allowed 12 kills in total. But the leader counts again when an isolated attempt outlives the lost ones, which a slow start of the next worker causes. That test now bounds the consecutive losses that the build's error names, which were 32 before the fix, and only the simulation bounds the total.
+
 **Cost.** From its second lost worker on, a task is retried after 250 ms. A build starts no other task while one is isolated. A worker has one more thread and one more message, and ends 500 ms later when it aborts. A healthy task fails its build if someone kills exactly its worker that often. With one worker, with over 127, or while other builds keep all busy, only the limit of 32 seconds applies. Restarts of a worker that is over its memory limit count as crashes.

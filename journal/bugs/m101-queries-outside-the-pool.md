@@ -34,7 +34,7 @@ In `test_near_limits.py`, a query that had fitted got 413 after the large reques
 
 A thread keeps the buffers of a text search for its next one, and they never shrank. They belonged to no job, so the pool took them for permanent. They ended only with the thread, after 10 s without any job, and each thread could hold a set. A thread now frees the buffers that grow with the input if they exceed 1 MiB. A search that needs more allocates them again; that time was not measured.
 
-`test_query_that_fitted_still_fits_after_a_phrase_search_of_a_long_row` got that 413 before the fix. The run with 156 MiB itself did not recur.
+`test_query_that_fitted_still_fits_after_a_phrase_search_of_a_long_row` got that 413 before the fix. The run with 156 MiB itself did not recur. The test first compared two single samples of the pool, either of which could include a job that was ending. It now polls for an absolute bound, and repeats its query meanwhile, so that no thread exits with its buffers.
 
 **Tests.** `test_large_results_of_peers_leave_no_memory_in_use`, `test_prefix_of_many_terms_in_many_columns_stays_within_the_limit`, `test_highlights_of_a_row_with_millions_of_matches_stay_within_the_limit`, `test_large_queries_beside_a_fragmented_cache_stay_within_the_limit` and `test_near_limits.py`.
 

@@ -28,7 +28,11 @@ A group whose stored values exceed 64 MiB is halved, and an update that yields o
 
 **A lone delete got 429.** That failed three of three runs of the test on a busy machine. Its 950 patterns do not fit the node. They fill the pool in small steps, so the refusal lacks only a few bytes, and some fragmentation ends with the job. The pool then finds that the job might fit, and starts it again, as it does a query. But a search ran only once, and its second start gave "other work in progress holds the memory".
 
-The search of a filter consumes no input, so it is now a job that starts over. An oversized one may run twice before its 413. It starts over only if the memory is free at once, and otherwise still gets 429: the first fix waited up to 60 s, and an independent test by a model showed that this delayed one-row appends by up to 16 s. In three runs of that script, the longest append now took 0.4, 0.4 and 4.8 s. The last delayed only the delete's own table, probably during its rebase. The test is `test_lone_delete_whose_filter_exceeds_the_memory_gets_413`. The searches of keys and the surveys of input still run once, so one that nearly fills the pool can get 429 before its 413. The other failure of the test was [a query's](m101-queries-outside-the-pool.md#buffers-that-outlived-their-query).
+The search of a filter consumes no input, so it is now a job that starts over. An oversized one may run twice before its 413. Beside other jobs it starts over only if the memory is free at once, and otherwise still gets 429: the first fix waited up to 60 s, and an independent test by a model showed that this delayed one-row appends by up to 16 s. In three runs of that script, the longest append now took 0.4, 0.4 and 4.8 s. The last delayed only the delete's own table, probably during its rebase.
+
+That repair also removed the wait for fragmentation, so a lone delete got 429 again, and its test was loosened to repeat it. The two waits now have separate timeouts. A delete waits up to 60 s for fragmentation, during which it claims no memory, but holds one of its table's 16 permits for edits. It does not wait during a rebase, when the leader delays other writers for it. In one run of the script, the longest append took 0.3 s. The tests are `test_lone_delete_whose_filter_exceeds_the_memory_gets_413`, in its strict form, and `job_without_a_wait_timeout_waits_for_the_overhead_but_not_for_another_job`.
+
+The searches of keys and the surveys of input still run once, so one that nearly fills the pool can get 429 before its 413. The other failure of the test was [a query's](m101-queries-outside-the-pool.md#buffers-that-outlived-their-query).
 
 **A query beside appends still got 413 on a busy machine.** It needs 324 of the pool's 446 MiB. The refusals had about 25 MiB of other jobs and 60 MiB of fragmentation, and lacked 66 MiB. Each of the two was compared with the missing bytes alone. While other jobs run, the fragmentation may be theirs, so their sum now counts. In six runs of the script each, the 413s fell from 31 of 52 queries to 3 of 30; the others wait instead. The test is `job_that_fits_without_another_job_and_the_overhead_is_not_too_large`.
 

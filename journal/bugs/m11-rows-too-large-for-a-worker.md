@@ -14,4 +14,4 @@ Refusing by the existing estimates would break builds that work: that of text is
 
 **Cost.** Builds that exceeded the limit now fail, after three lease timeouts. These are estimates, so a task within about a tenth of the limit may be judged either way; [M24](m24-chinese-without-separators.md) records a larger error.
 
-**Left then, and [since fixed](m11-long-rows-by-real-bytes.md).** With a limit of 433 MiB, a row of 10 MiB under `ngram5` is accepted and reaches 450 MiB. Probably its vocabulary's table has just doubled, while the estimate is linear. A higher cost for each term would refuse it, but also more rows that fit. `test_text_row_whose_vocabulary_has_just_doubled_stays_within_the_limit` is expected to fail. The earlier case, 634 to 644 MiB of 600 in `test_text_row_that_almost_fits_its_worker_stays_within_the_limit`, passes since the fix of [H54](h54-fitting-ngram-row-is-refused.md).
+**Left then, and [since fixed](m11-long-rows-by-real-bytes.md).** With a limit of 433 MiB, a row of 10 MiB under `ngram5` is accepted and reaches 450 MiB. Probably its vocabulary's table has just doubled, while the estimate is linear. A higher cost for each term would refuse it, but also more rows that fit. `test_text_row_whose_vocabulary_has_just_doubled_stays_within_the_limit` showed it, and now passes. The earlier case, 634 to 644 MiB of 600 in `test_text_row_that_almost_fits_its_worker_stays_within_the_limit`, passes since the fix of [H54](h54-fitting-ngram-row-is-refused.md).

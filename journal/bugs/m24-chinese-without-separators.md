@@ -14,4 +14,4 @@ Found by an independent test by a model.
 
 **Marks.** A second independent test found that one Thai letter with 20 MiB of tone marks took 400 MiB of 256, because one cluster was never split. A window now also ends after 255 consecutive marks, which gives the same tokens, and the row commits within 151 MiB (`test_row_of_consecutive_marks_stays_within_the_limit`).
 
-**Left.** Only a worker refuses a row by its estimate. Under `chinese`, an append of 20 MiB of Han characters takes a query node to 664 MiB of 640, against 962 before the windows and 669 in 0.3.0 (one run each). No further fix was tried. `test_append_of_a_long_chinese_row_stays_within_the_limit` is expected to fail. [H54](h54-fitting-ngram-row-is-refused.md) lists the rows that are refused although they fit.
+**Left then, and [since fixed](m11-long-rows-by-real-bytes.md).** Only a worker refused a row by its estimate. Under `chinese`, an append of 20 MiB of Han characters took a query node to 664 MiB of 640, against 962 before the windows and 669 in 0.3.0 (one run each). `test_append_of_a_long_chinese_row_stays_within_the_limit` showed it, and now passes. [H54](h54-fitting-ngram-row-is-refused.md) lists the rows that were refused although they fit.
