@@ -127,6 +127,7 @@ def sum_history(node, field):
 
 
 def test_history_counts_queries_that_the_coordinator_could_not_forward(testbed):
+    testbed.environment["STAGEDEX_LOG_FORMAT"] = "json"
     node, leader = testbed.start_cluster(), testbed.coordinator
     other_node, standby = testbed.start_query_node(), testbed.start_coordinator()
     node.create_table(create_products(0, 10))
@@ -141,6 +142,12 @@ def test_history_counts_queries_that_the_coordinator_could_not_forward(testbed):
     other_node.resume()
     require_condition(statuses == [503] * 5, f"five failures, got {statuses}")
 
+    def count_coordinator_failures():
+        # A resumed node may still run a query, and then counts and logs its own failure.
+        counts = [sum_history(it, "failed_count") for it in (node, other_node, leader, standby)]
+        events = list_query_events(node) + list_query_events(other_node)
+        node_failure_count = sum(event.get("code") == "unavailable" for event in events)
+        return [count - node_failure_count for count in counts]
+
     # Each query counts once, although several nodes have a copy of each coordinator's history.
-    nodes = (node, other_node, leader, standby)
-    assert poll_until(lambda: [sum_history(it, "failed_count") for it in nodes] == [5] * 4, 30)
+    assert poll_until(lambda: count_coordinator_failures() == [5] * 4, 30)

@@ -206,7 +206,9 @@ def test_orphan_is_aborted_in_time_after_a_clock_step_and_a_leader_change(testbe
     coordinator.store_proxy.intercept_requests("GET", f"%2F{TABLE}%2F", list_future_timestamps)
     coordinator.create_table()
     path = coordinator.open_append([{"id": 1}])
-    time.sleep(8)
-    coordinator.restart(signal.SIGTERM)
-    time.sleep(7)
+    coordinator.stop(signal.SIGTERM)
+    # The timeout elapses without a leader, so the successor's first pass must abort the orphan.
+    time.sleep(11)
+    coordinator.start().wait_until_ready()
+    coordinator.send_post("/v1/cleanup", {"dry_run": False}).require_success()
     assert coordinator.send_post(f"{path}/commit", {"part_count": 1}).status == 409
