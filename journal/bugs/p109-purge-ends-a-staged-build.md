@@ -13,4 +13,16 @@ Found by an independent test by a model. A second one found the other symptoms, 
 
 **Cost.** A build or import that is still staged `--version-retention` after a purge ends in `conflict`. With the default retention and timeout, none is. A purge takes longer by the index that it adopts. The head has the optional field `first_purges`.
 
-**Open, from an independent test by a model.** After three stale commits, a build clears `requires_segments`, and the head then skips `has_outdated_plan` too. So a purge that a fourth publication overtakes between its seal and its swap ends in `conflict`, or, if it compacts nothing, commits without rebuilding that index. It took a proxy that held the seal; 50 random races did not show it. That limit should apply only to imports. The change was not tried.
+## A fourth publication
+
+Found by an independent test by a model, with a proxy that held the purge's seal. 50 random races did not show it.
+
+**Symptom.** A purge that four publications overtook between its seal and its swap committed without rebuilding the fourth index, which kept a deleted value. If it compacted, it ended in `conflict`.
+
+**Cause.** After three stale commits, a build cleared `requires_segments`, and the head then skipped `has_outdated_plan` too.
+
+**Fix.** That limit applies only to imports, whose rows may commit uncovered. Removing it alone could have made a build repeat its commit without end: on a table without fragments, an adopted index got no job. It now gets an empty one, like the build's own indexes. And a build that is stale twice with the same plan ends in `conflict`.
+
+**Test.** `purge_rebuilds_the_index_of_each_publication_that_overtakes_its_commit`, with no, some and all rows deleted.
+
+**Cost.** A purge, or a rebuild that compacts, takes one more round for each publication that overtakes it, without a limit.

@@ -49,6 +49,7 @@ async fn run_rounds(driver: Driver<'_>, announcer: &mut Announcer<'_>) -> Result
         driver,
         rounds: FinalRounds::new(now),
         stale_segments_count: 0,
+        stale_plan: None,
         stale_comparison_count: 0,
         upsert_deletions: UpsertDeletions::default(),
     };
@@ -96,6 +97,8 @@ pub(crate) struct PendingCommit<'a> {
     pub driver: Driver<'a>,
     pub rounds: FinalRounds,
     stale_segments_count: u32,
+    /// The job count and `planned_purge_version` of the last commit that lacked segments.
+    stale_plan: Option<(usize, u64)>,
     stale_comparison_count: u32,
     upsert_deletions: UpsertDeletions,
     deletions: DeletionTranslator<'a>,
@@ -312,6 +315,24 @@ impl PendingCommit<'_> {
         Ok(())
     }
 
+    /// Fails if a build of indexes has planned nothing since its last stale commit, because every
+    /// further commit would be stale too.
+    fn record_stale_segments(&mut self) -> Result<()> {
+        // Only an import may commit without segments. A build would keep purged values in an index.
+        if self.driver.build.transaction.operation == Operation::Import {
+            self.stale_segments_count += 1;
+            return Ok(());
+        }
+        let job_count = self.driver.create_view().logged.list_jobs().count();
+        let plan = (job_count, self.driver.planned_purge_version);
+        if self.stale_plan.replace(plan) == Some(plan) {
+            return Err(Error::conflict(
+                "another build added an index that this build must replace and cannot; retry it",
+            ));
+        }
+        Ok(())
+    }
+
     /// Seals the jobs and commits them. A compaction is stale if its sources have lost further rows.
     /// The leader then delays the writers for a second or more. Returns false if the change lacks the
     /// segments of an index or of a purge that was just committed, or the comparison of an import with
@@ -346,7 +367,7 @@ impl PendingCommit<'_> {
                 |state: &TableState| (state.head.next_serial > latest.id.serial()).then_some(());
             term.wait_for_table(table, poll).await;
             if matches!(response, CommitResponse::StaleSegments { .. }) {
-                self.stale_segments_count += 1;
+                self.record_stale_segments()?;
                 return Ok(false);
             }
             if self.driver.kind.compares_stored_rows() {

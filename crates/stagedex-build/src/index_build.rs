@@ -134,13 +134,7 @@ impl IndexBuild {
                 .filter(|job| job.plan.spec.name == spec.name);
             let jobs = Vec::from_iter(jobs);
             let covered_ids = jobs.iter().flat_map(|job| &job.fragment_ids).collect();
-            let mut shards = exclude_fragments(&all_shards, &covered_ids);
-            if shards.is_empty() {
-                shards.push(ShardFragments {
-                    shard_index: 0,
-                    fragments: Vec::new(),
-                });
-            }
+            let shards = ensure_one_shard(exclude_fragments(&all_shards, &covered_ids));
             // A leader of another release may have resolved the logged definition.
             let spec = jobs.first().map_or(spec, |job| &job.plan.spec);
             let model = ModelInputs::from_query_samples(spec, manifest, query_samples);
@@ -199,6 +193,7 @@ impl IndexBuild {
             create_shard_map(view),
             |manifest, mut shard_map| {
                 let shards = shard_map.group_fragments(&manifest.fragments.to_vec());
+                let shards = ensure_one_shard(shards);
                 let planner = self.create_planner(view.options, view.fleet, manifest);
                 let mut plans = Vec::new();
                 for spec in specs {
@@ -303,6 +298,17 @@ fn exclude_fragments(
         shard.fragments.retain(|it| !excluded_ids.contains(it.id));
         !shard.fragments.is_empty()
     });
+    shards
+}
+
+/// Adds an empty shard if `shards` has none, since an index is committed only if it has a job.
+fn ensure_one_shard(mut shards: Vec<ShardFragments>) -> Vec<ShardFragments> {
+    if shards.is_empty() {
+        shards.push(ShardFragments {
+            shard_index: 0,
+            fragments: Vec::new(),
+        });
+    }
     shards
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
-use stagedex_build::{BuildRequest, BuildState, ImportRequest, PublishMode};
+use stagedex_build::{BuildRequest, BuildState, ImportRequest, LogEntry, PublishMode};
 use stagedex_core::{ErrorKind, Result};
 use stagedex_simulated_cluster::{Row, check_indexes, create_build_request, read_rows};
 use stagedex_simulation::{Fault, Operation, Request};
@@ -469,6 +469,46 @@ fn purge_and_publication_both_commit_in_any_order() {
                 let count_rows = |id| manifest.find_fragment(id).unwrap().count_live_rows();
                 assert!(coverage.iter().map(count_rows).sum::<u64>() >= 700);
             }
+        });
+    }
+}
+
+#[test]
+fn purge_rebuilds_the_index_of_each_publication_that_overtakes_its_commit() {
+    for deleted_rows in [0..0, 100..200, 0..SMALL.row_count] {
+        run_scenario(SMALL, async |cluster| {
+            cluster.time_build().await;
+            let mut staged_ids = Vec::new();
+            for name in ["scalar1", "scalar2", "scalar3", "scalar4"] {
+                staged_ids.push(stage_build(cluster, &create_manual_request(&[name])).await);
+            }
+            if !deleted_rows.is_empty() {
+                delete_rows(cluster, 0, deleted_rows.clone()).await;
+            }
+            let hold_purge_seal = || {
+                let (store, staged_ids) = (cluster.simulation.object_store(), staged_ids.clone());
+                store.add_rule(Fault::HoldResponse, move |request| {
+                    let is_seal = |entry: &LogEntry| matches!(entry, LogEntry::Seal);
+                    !staged_ids.iter().any(|id| request.path().contains(id))
+                        && decode_entries(request).iter().any(is_seal)
+                })
+            };
+            let mut seal = hold_purge_seal();
+            let request = BuildRequest {
+                purge: true,
+                ..BuildRequest::default()
+            };
+            let purge = cluster.submit_request(TABLE, &request).await.unwrap();
+            for build_id in &staged_ids {
+                seal.wait_until_matched().await;
+                publish_and_commit(cluster, build_id).await;
+                std::mem::replace(&mut seal, hold_purge_seal()).release();
+            }
+            seal.release();
+            let manifest = cluster.load_committed_manifest(&purge.build_id).await;
+            let build_ids = manifest.indexes.iter().map(|it| it.build_id.to_string());
+            let expected = vec![purge.build_id; INDEXES.len() + staged_ids.len()];
+            assert_eq!(Vec::from_iter(build_ids), expected);
         });
     }
 }
