@@ -363,8 +363,8 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | P106 | A float column refuses decimals with a large scale | Fixed | [1](p106-decimals-with-a-large-scale.md) |
 | P107 | A restore of indexes keeps a purged value | Fixed, except for a purge by 0.5.0 | [1](p107-index-restore-after-a-purge.md) |
 | P108 | The drop of a later index ends a staged rebuild | Fixed | [1](p108-dropped-adopted-index.md) |
-| P109 | A purge ends a staged build of another index | Partly fixed | [1](p109-purge-ends-a-staged-build.md) |
-| P110 | A timestamp fails a staged text index | Fixed | [1](p110-staged-text-index-of-nulls.md) |
+| P109 | A purge ends a staged build of another index | Fixed | [1](p109-purge-ends-a-staged-build.md) |
+| P110 | A timestamp fails a staged text index | Partly fixed | [1](p110-staged-text-index-of-nulls.md) |
 | P111 | Files must agree on a very large struct | Open | [1](p111-struct-that-exceeds-the-example.md) |
 | N6 | A head's impossible counter makes cleanup delete the table | Partly fixed | [1](n6-counters-of-a-head.md) |
 | N9 | The leader's heap grows under writes | No bug | [1](n9-growth-under-writes.md) |

@@ -12,4 +12,6 @@ The submission could instead commit a schema in which the column is text. That n
 
 **Tests.** The last three of `test_staged_changes.py`.
 
-**Cost.** While the build is open, the column takes only text. If any row is written meanwhile, it stays text after an abort. A write that began before the submission can still give it another type, which fails the build with that cause.
+**Cost.** While the build is open, the column takes only text. If any row is written meanwhile, it stays text after an abort.
+
+**Open.** A write that began before the submission can still give it another type, which fails the build with that cause.
