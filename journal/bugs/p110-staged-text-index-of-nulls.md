@@ -14,4 +14,4 @@ The submission could instead commit a schema in which the column is text. That n
 
 **Cost.** While the build is open, the column takes only text. If any row is written meanwhile, it stays text after an abort.
 
-**Open.** A write that began before the submission can still give it another type, which fails the build with that cause.
+**Open.** A write that began before the submission can still give it another type, which fails the build with that cause. `test_write_that_precedes_a_staged_text_index_keeps_a_column_of_nulls_text` shows it.
