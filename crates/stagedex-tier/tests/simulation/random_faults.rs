@@ -95,6 +95,10 @@ fn answers_are_correct_under_faults_and_the_tier_recovers() {
 /// In these runs, a node lacks room for two announcements of a new layout. Its plans alternated
 /// without end, so that the simulated time stopped (H141).
 #[test]
+#[expect(
+    clippy::disallowed_methods,
+    reason = "only a real timeout ends such a run"
+)]
 fn plan_of_two_announced_layouts_reaches_a_fixed_point() {
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || sender.send([8_000_418, 8_000_609, 8_000_863].map(run_seed)));
