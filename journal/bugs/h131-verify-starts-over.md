@@ -15,3 +15,5 @@ On 900 files, with a fault after 720 reads, a restart of the worker took the rea
 **Cost.** An outage still loses the unfinished jobs, normally one or two sixteenths of the work. Each task of up to 16 files or 64 MiB reads the directory once, and holds it.
 
 Whether either cause explains the unfinished `verify` of [the run at full size](../fleet-full-size.md) is unknown.
+
+The first form of `outputs_of_workers_outlast_their_loss` also counted the reads with which a node loads the latest version, and failed 8 of 40 runs on a busy machine. It now verifies an earlier version, with the same limits, and counts 206 to 210 reads of 831.

@@ -61,6 +61,8 @@ async fn outputs_of_workers_outlast_their_loss() {
     fixture.append(&generate_rows(0..800), 1).await;
     fixture.build(vec![create_text_spec("words")]).await;
     let manifest = fixture.load_manifest().await;
+    // A node loads the latest version in the background, and those reads would be counted too.
+    fixture.delete(|_| true).await;
     let verify = async |task_count| {
         let workers = LostWorkers {
             fixture: &fixture,
@@ -70,7 +72,9 @@ async fn outputs_of_workers_outlast_their_loss() {
         let store = Store::new(fixture.objects.clone(), fixture.store.environment().clone());
         let engine = QueryEngine::start(store.clone(), create_options(1 << 20));
         let engine = engine.await.unwrap();
-        let response = engine.verify_table(TABLE, Default::default(), Some(&workers));
+        let request = serde_json::json!({"version": manifest.version.number});
+        let request = serde_json::from_value(request).unwrap();
+        let response = engine.verify_table(TABLE, request, Some(&workers));
         (
             response.await.unwrap().errors,
             store.get_counters().get_count,
