@@ -43,7 +43,7 @@ The first version classified each query before it chose its plan. A search that 
 
 ## Generated cases and cost
 
-149 new seeds of the generator, from 7001 to 7150, ran on the final search with 100 queries of each kind. None of their 1,972 measurements is under 0.95, the lowest is 0.955, and every query has a true hit. The aim of 200 seeds was not reached for lack of time.
+149 new seeds of the generator, from 7001 to 7150, ran on this search with 100 queries of each kind. None of their 1,972 measurements is under 0.95, the lowest is 0.955, and every query has a true hit. The release's check ran [400 further seeds](release-check-0-6.md#recall).
 
 `measure_shard` with 8M x 768, as in job-768, calibrates 1.7 times the minimum. Both programs searched one index with 300 queries, on a busy machine.
 

@@ -2,6 +2,24 @@
 
 ## 0.6.0
 
+### The release
+
+Release 0.5.0 (76a6d2c7) and 9294d0be ran job-64 and job-768 at 5,000 queries a second alternately, on a virtual machine with 32 cores of AMD EPYC, without AVX-512. The table has every run, in order. No query failed.
+
+| Figure | job-64: 0.5.0 | 9294d0be | job-768: 0.5.0 | 9294d0be |
+| --- | --- | --- | --- | --- |
+| Commit, s | 20.0, 21.8, 16.1 | 19.3, 18.4, 16.8 | 27.6, 24.5, 27.3 | 25.8, 23.9, 23.8 |
+| p99, ms | 20, 22, 19 | 22, 22, 24 | 30, 26, 48 | 55, 29, 64 |
+| CPU of the query node for each query, ms | 2.41, 2.45, 2.30 | 2.60, 2.48, 2.46 | 3.62, 3.43, 3.56 | 3.57, 3.47, 3.43 |
+| The workers' CPU, s | 240, 228, 208 | 231, 225, 218 | 227, 221, 227 | 231, 224, 220 |
+| Recall@10 | 0.982 | 0.982 | 0.976 | 0.977 |
+
+The fixes cost no time of the commit. A query of 64 dimensions takes 1 to 8% more CPU time, and one of 768 the same. **job-768's p99 is worse in each pair,** and misses its target of 50 ms twice; the commit misses its 15 s.
+
+An hour earlier, 1aa90179 had a p99 of 34, 33 and 45 ms against 36, 33 and 60, and commits after 25.4, 23.5 and 27.3 s against 26.2, 24.5 and 26.6. So these runs do not settle whether the p99 has changed.
+
+### Earlier commits
+
 Release 0.5.0 (76a6d2c7) and 01af90f3 ran job-768 at 5,000 queries a second alternately, on a virtual machine with 32 cores of AMD EPYC. The table has every run, in order. No query failed, and recall was 0.976 to 0.977.
 
 | Figure | 0.5.0 | 01af90f3 |

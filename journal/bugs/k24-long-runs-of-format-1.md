@@ -11,4 +11,6 @@ Found by an independent review by a model. They have been repeated on 0.4.0, eac
 | Many nodes under faults, 20 minutes | 0b2bf72 | No violation in 74,652 queries and 2,268 builds |
 | Rebuild of 10 million rows in 30,896 tasks on 300 workers, 5 killed and 4 paused, with 1.5% appended | fec773b | Verified, and none of 6,945 queries failed or was wrong. It had no racing build. |
 
+[The checks of 0.6.0](../release-check-0-6.md) has the latest runs.
+
 **Left.** The check on several machines has not been repeated, and its last run did not pass.

@@ -10,7 +10,7 @@ Found by an independent test by a model.
 
 **Regression.** The first fix had no reports, and took any six losses in a quiet fleet for crashes. An independent test by a model showed that one rolling restart of 8 workers, or six restarts of a lone one, failed a healthy build. Losses without a report again have the tolerance of 0.5.0, except as follows.
 
-**Kills without a report.** A task that the kernel kills before its worker has reported its memory failed its build only after 32 losses in different seconds, which ended up to 128 workers of any fleet. It now also fails once it has [lost more workers than the fleet has](../worker-crashes.md#kills-without-a-report), and at least 10, while idle ones survived. That is 11 or 12 workers of an idle fleet of up to 9.
+**Kills without a report.** A task that the kernel kills before its worker has reported its memory failed its build only after 32 losses in different seconds, which ended up to 128 workers of any fleet. It now also fails once it has [lost more workers than the fleet has](../worker-crashes.md#kills-without-a-report), and at least 10, while idle ones survived. That is 11 or 12 workers of an idle fleet of up to 9, and more if their replacements start slowly.
 
 **Tests.** `operations/test_worker_crashes.py`; simulated-cluster: `builds::worker_crashes`, where the limit for a task without a report fell from 128 workers to 12; build: `task_fails_its_build_after_six_workers_only_if_their_last_report_is_a_crash`, `disconnects_fail_a_build_only_if_32_are_a_second_apart`, `leases_on_connections_that_closed_at_once_fail_no_build`, `worker_that_only_reconnects_fails_a_build_after_32_lost_leases`, `long_error_keeps_its_start_and_its_end`.
 
