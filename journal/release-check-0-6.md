@@ -9,7 +9,7 @@ Coordinators, query nodes and workers were killed, paused and cut off under load
 | Commit | Faults | Damaged outputs | Checked queries | Violations |
 | --- | --: | --: | --: | --- |
 | `1b8c4f26` | 388 | 1,581 | 26,676 | One stale query of a staged build, A120. A separate case found L130. |
-| `d179f098` | 168 | 760 | 13,349 | None, also in about 800 scripted cases of imports, damage and failover |
+| `d179f098` | 168 | 760 | 13,349 | None, also in 870 scripted checks of imports, damage and failover |
 
 On `1b8c4f26`, one leader took 109,623 writes and 48,603 repeats in 67 minutes. The first idempotency key expired after 63.1 minutes, and each repeat after an expiry applied exactly once.
 
@@ -39,9 +39,23 @@ Of the 401 scripts that showed the bugs of earlier releases, 380 report the righ
 
 ## Simulations
 
-Each of seven simulations ran 1,000 new seeds from 9,000,000 without a failure: the system's three, the tier, the table, repairs and one build.
+Each of eight simulations ran 1,000 new seeds from 9,000,000 without a failure: the system's three, the tier, the table, the sweep, repairs and one build.
 
 An earlier run of seeds from 8,000,000, on `1b8c4f26`, found [H141](bugs/h141-load-plans-alternate.md), [H142](bugs/h142-node-beside-damaged-records.md) and [a wrong oracle](bugs/h116-new-leader-reads-every-version.md) of the sweep.
+
+## Soak
+
+**The soak test failed one limit,** on `52f95cc5`, which lacks the last fixes of purges, repairs, deletes and CSV. That is [K26](bugs/k26-descriptors-in-the-soak-test.md). It had 415,642 queries, 1,399 rounds of writes and 187 of builds. Each of 97 versions answered 10 minutes after it was superseded. Files of aborted and refused builds were gone within 5 minutes, and those of abandoned appends within 36.
+
+| Mean MiB | Minutes 30 to 40 | 60 to 70 |
+| --- | --: | --: |
+| The larger query node | 4,988 | 5,273 |
+| Leader | 308 | 322 |
+| Store | 318 | 331 |
+
+## The README
+
+Its two commands, the demo and `make test`, passed in a fresh clone of `f708d732`.
 
 ## Recall
 

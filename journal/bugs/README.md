@@ -379,3 +379,4 @@ A bug that is not wholly fixed has a line in the [known issues](../../README.md#
 | K23 | Five tests were loosened after a failure | Partly fixed | [1](k23-loosened-tests.md), [2](k23-review-of-changed-tests.md) |
 | K24 | The soak test, the long fuzz runs and the 100,000-seed simulation last ran on format 1 | Partly fixed | [1](k24-long-runs-of-format-1.md), [2](../release-check-0-5.md) |
 | K25 | The suite has not run with the clock far ahead | Fixed | [1](k25-clock-far-ahead.md) |
+| K26 | A worker's descriptors rose at the end of the soak test | Open | [1](k26-descriptors-in-the-soak-test.md) |
